@@ -156,6 +156,9 @@ type CodeTest func(codes bitpack.Range) bool
 
 // AppendNeededDigests is AppendDigestsInRanges, but may skip the values that fail isNeeded, and then does not read them.
 func (c *Column) AppendNeededDigests(digests []Digest, ranges []keyhash.Range, isNeeded CodeTest) []Digest {
+	if digests, ranges = c.appendLeadingDigests(digests, ranges); len(ranges) == 0 {
+		return digests
+	}
 	frequent := FrequentValues{MaxOtherCount: int(c.header.maxInfrequentCount)}
 	if c.openSection(hashIndexSection).isAbsent() || c.openSection(frequentValuesSection).isWorthReading(len(ranges)) {
 		frequent = c.ReadFrequentValues()

@@ -35,8 +35,8 @@ func (c *Column) ReadHotCodes() []uint32 {
 // codes, in no particular order. A key is valid only during its iteration step.
 func (c *Column) ScanKeys(codes []uint32) iter.Seq2[int, []byte] { return c.scanKeys(codes, true) }
 
-// scanKeys is ScanKeys. It decodes all hot keys for later calls only if mayRepeat.
-func (c *Column) scanKeys(codes []uint32, mayRepeat bool) iter.Seq2[int, []byte] {
+// scanDictionaryKeys is scanKeys without the leading values.
+func (c *Column) scanDictionaryKeys(codes []uint32, mayRepeat bool) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		if len(codes) == 0 {
 			return

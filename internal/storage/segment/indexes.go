@@ -12,6 +12,7 @@ import (
 // Those of the key column may also read the packedCodes and subsets of builder.filteredColumns.
 var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeFrequentValues,
+	skipIfTransient((*builder).writeLeadingValues),
 	(*builder).writeHashIndex,
 	skipIfTransient((*builder).writeHashes),
 	skipIfTransient((*builder).writeHashOrder),

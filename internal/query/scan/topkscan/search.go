@@ -63,6 +63,9 @@ func (p *totalsPart) searchDirectory(ctx context.Context, goal leaderGoal) (keyL
 	if p.subset == nil && goal.residual == 0 && p.rows.maxCount <= min(goal.scanLimit, int(minShare*float64(p.rows.segment.CountRows()))) {
 		return keyList{}, false
 	}
+	if keys, isSufficient := p.maybeOpenLeadingDirectory(goal); isSufficient {
+		return p.searchKeys(ctx, keys, goal)
+	}
 	keys, isStored := p.openDirectory(func(subset computedSubset) segment.Directory {
 		return subset.listHeaviestKeys(ctx, p.chooseDirectoryLimit(goal))
 	})
@@ -78,6 +81,17 @@ func (p *totalsPart) searchDirectory(ctx context.Context, goal leaderGoal) (keyL
 		return p.searchKeys(ctx, whole, goal)
 	}
 	return keyList{}, false
+}
+
+// maybeOpenLeadingDirectory returns a short directory that has all the keys that searchKeys would list from the whole one.
+func (p *totalsPart) maybeOpenLeadingDirectory(goal leaderGoal) (keys directory, isSufficient bool) {
+	if p.subset != nil || p.weight != nil || len(p.patterns) > 0 || !p.hasFewRejectedRows() {
+		return directory{}, false
+	}
+	leading, isStored := p.key.ReadLeadingDirectory(goal.limit)
+	keys = directory{Directory: leading, isExact: true}
+	isSufficient = isStored && keys.findResidual(goal.limit) > keys.Residual
+	return keys, isSufficient
 }
 
 func (p *totalsPart) searchKeys(ctx context.Context, keys directory, goal leaderGoal) (keyList, bool) {

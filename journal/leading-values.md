@@ -1,0 +1,61 @@
+# Short lists of the most frequent values
+
+## Problem
+
+Two regressions since release 0.3.0 had no known cause: a top-100 on 100 workers with 10^6 records each was 10 to 20% slower, and a cold mode of 30 days that are too thin for day files read over 3% of the stored bytes.
+
+Both have one cause. That release answered such queries from [day summaries](day-summaries.md), whose lists were sorted by count and held the keys. Thin days now use their segments.
+
+| Evidence | Work per segment |
+|---|---|
+| `perf` on all processes, mode: 19% of the CPU time; top-100: 8% | Two passes over up to 8,192 frequent values, to list 49 or 750 |
+| The same, top-100: 20% | Small tasks are asked for hash prefixes. The frequent values decide only whole hashes, so each candidate went through the hash index and decoded a group of numbers. |
+| A build that logged each read, integer keys: 292 of 475 KB | Eleven dictionary pages, for the keys of the leaders. Texts took 80 KB of hot texts and 33 KB of hot codes. |
+| The same: 180 KB | The frequent values, once to decode them and once to search them |
+
+**Wrong guess:** the wider tree. Merges are 3% of the CPU time of a top-100.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Read the frequent values once | By calculation 5.7% for integers and 2.4% for URLs, and no less CPU time. Not built. |
+| Keep a histogram with the decoded directory | Removes one pass, and no read. Not built. |
+| Whole hashes for small tasks too | 11 more bits for every entry of the first round. Not built. |
+| **Store the 128 and the 1,024 most frequent values, with their keys** | Chosen. |
+
+A list has its values in the order of codes and of hashes, their counts, and their keys if those fit 16 KiB. It also lists every light value that shares a hash prefix with a listed one.
+The prefix is 4 bits longer than the dictionary's codes, which adds at most about 6% of entries. A search of 100 workers uses longer prefixes, so the list decides them.
+
+## Conditions
+
+| Use | Holds if | Otherwise | Tested outside it by |
+|---|---|---|---|
+| As a directory | It has more keys above its residual than the task lists, the part has all rows but a few, and there is no sum or pattern | The frequent values | `TestLeadingValuesGiveTheTotalsOfNaiveGrouping` |
+| To find hashes | The range lies within one prefix and has a listed value | The frequent values and the hash index | `TestLeadingValuesDescribeTheRows`: ranges of 0 to 22 bits, and two texts with one hash. It fails without the check of the prefix. |
+| To read keys | The code is listed, and the list has keys | The hot keys and the dictionary | The same test |
+
+## Results
+
+`shardstat bench --days 30 --records 15000000 --queries mode,median --cold`, on 2 workers; 4 for `history` before and in 0.3.0. Shares of a copy; every answer was checked.
+
+| Workload | Mode before | Mode after | Median, unchanged | Top-100 after | Bytes per record |
+|---|--:|--:|--:|--:|---|
+| `history`, integer keys; 0.3.0 read 0.28% | 7.1% | **0.09%** | 0.6% | 2.4%, from 26% | 13.4 to 13.5 |
+| `zipf --key-type url` | 3.4% | **0.14%** | 0.46% | 1.2% | 17.7 to 17.8 |
+| `cdn` | 3.4% | **0.85%** | 0.37% | 4.6% | 22.1 to 22.2 |
+
+The rest of the mode of `cdn` is lookups through the hash index.
+
+## Interactions
+
+| With | Result |
+|---|---|
+| A retraction, an old snapshot, the cutoff, a late record | The lists describe the whole segment. A few rejected rows are subtracted, as from the frequent values, and more rule the directory out. Tested with late rows and an old snapshot. |
+| A merge | It writes new lists; tested. Transient segments have none. |
+| A changed column, a repair, a restore, a crash, a full disk, a retry | They are optional sections of an immutable file, with its checksums. Segments of earlier releases lack them, and are read as before. |
+| The memory budget | They are pages of the cache: up to 20 and 38 KB. |
+
+## What stands in the way
+
+Segments that an earlier release has written get no lists until they are merged. Rankings by a sum have none.
