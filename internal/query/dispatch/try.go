@@ -203,7 +203,7 @@ func (q *query) waitForExchange(ctx context.Context, peer rpc.Peer, watch *liven
 	if clock.Sleep(ctx, driverPingInterval) != nil {
 		return
 	}
-	if _, err := driver.WaitForExchange.Call(ctx, q.config.Transport, peer, &struct{}{}); err == nil {
+	if _, err := driver.WaitForExchange.Call(ctx, q.config.Transport, peer, &q.traffic.account); err == nil {
 		watch.SetAllowance(exchangeAllowance)
 	}
 }

@@ -17,7 +17,8 @@ var (
 	// Run executes a query.
 	Run = rpc.Procedure[Request, Reply]{Method: 112}
 	// WaitForExchange returns when the driver starts an exchange, before its load can delay the reply.
-	WaitForExchange = rpc.Procedure[struct{}, struct{}]{Method: 116}
+	// It fails when the query with the given account ends.
+	WaitForExchange = rpc.Procedure[collective.Account, struct{}]{Method: 116}
 	// FetchSample returns liveness.SampleBytes, which measure the link.
 	FetchSample = rpc.Procedure[struct{}, []byte]{Method: 118}
 )

@@ -86,6 +86,8 @@ type Service struct {
 	exchange *exchangeLock
 	// overlappingExchange admits one more exchange, of a search that has halved its slices for that.
 	overlappingExchange *exchangeLock
+	// exchangeWaits is the calls that wait for exchange.
+	exchangeWaits exchangeWaits
 	// load counts the running queries, with exchangeLoad more for each exchange, and copyLoad for each copy.
 	load atomic.Int32
 }
@@ -119,9 +121,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	MeasureSpeed.Handle(mux, serveMeasureSpeed)
 	Copy.Handle(mux, s.serveCopy)
 	s.node.GetLedger().Handle(mux, FetchExtents.Method, FetchExtents.NewHandler(s.serveExtents))
-	WaitForExchange.Handle(mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
-		return &struct{}{}, s.exchange.waitUntilHeld(ctx)
-	})
+	WaitForExchange.Handle(mux, s.serveWaitForExchange)
 	FetchSample.Handle(mux, func(context.Context, *struct{}) (*[]byte, error) { return new(make([]byte, liveness.SampleBytes)), nil })
 }
 
@@ -156,6 +156,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	if ctx == nil {
 		return &Reply{CacheMisses: CacheMisses{Attachments: true}}, nil
 	}
+	defer s.exchangeWaits.cancelWait(request.Account) // The returns above are followed by another request.
 	ctx = collective.WithOrigin(ctx, collective.Origin{Account: request.Account})
 	root := s.node.StartQuery(directory, collective.Health{
 		Avoided: request.Avoided, Down: request.Down, IsBackground: request.WarmupTurn > 0, IsProfiled: request.IsProfiled,
