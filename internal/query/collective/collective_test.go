@@ -150,7 +150,7 @@ func (c *testCluster) runRound(topology string) (Stats, error) {
 		for column := range byte(c.columnCount) {
 			operations = append(operations, []byte{column, byte(c.columnCount)})
 		}
-		partials, stats, err = root.Exchange(c.t.Context(), c.parts, operations, c.verifierCount)
+		partials, stats, err = root.ExchangeWithDuplicates(c.t.Context(), c.parts, operations, c.verifierCount)
 	} else {
 		partials, stats, err = root.ReduceWithDuplicates(c.t.Context(), c.parts, []byte{0, 1}, topology == "narrow")
 	}

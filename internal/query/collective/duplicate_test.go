@@ -90,6 +90,17 @@ func TestDuplicateOvertakesASlowWorkerWithoutAHedgeOrACollection(t *testing.T) {
 	}
 }
 
+func TestEachColumnOfAnExchangeOvertakesASlowWorker(t *testing.T) {
+	runWithDuplicates(t, 100, LateDuplicates, func(t *testing.T, c *duplicateCluster) {
+		c.setTaskTime(57, 20*extentTime)
+		stats, elapsed := c.requireRound("grid")
+		require.Less(t, elapsed, 10*extentTime)
+		require.Contains(t, stats.OvertakenWorkers, snapshot.WorkerID(57))
+		require.Zero(t, stats.HedgeCount)
+		require.Empty(t, stats.Suspects)
+	})
+}
+
 func TestTiedDuplicatesDelayNoTaskAndAreCanceled(t *testing.T) {
 	elapsedByMode := map[DuplicateMode]time.Duration{}
 	for _, mode := range []DuplicateMode{NoDuplicates, TiedDuplicates} {
@@ -237,7 +248,7 @@ func TestRacingDuplicatesCountOnceAndReleaseTheirMemory(t *testing.T) {
 						c.parts[index].Replicas = append(c.parts[index].Replicas, snapshot.WorkerID((index+2)%len(c.workers)))
 					}
 				}
-				for _, topology := range []string{"wide", "narrow"} {
+				for _, topology := range topologies {
 					if stats, err := c.runRound(topology); err == nil {
 						successCount, overtakenCount = successCount+1, overtakenCount+len(stats.OvertakenWorkers)
 					}
@@ -250,6 +261,6 @@ func TestRacingDuplicatesCountOnceAndReleaseTheirMemory(t *testing.T) {
 			})
 		})
 	}
-	require.Greater(t, successCount, 70)
+	require.Greater(t, successCount, 105)
 	require.Greater(t, overtakenCount, 100)
 }

@@ -100,7 +100,8 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 		g.err = p.newMissingError(g.missing)
 	}
 	g.halfTime = g.policy.halfTime
-	if p.envelope.duplicateMode != NoDuplicates && g.err == nil {
+	// Above the relays of an exchange, a worker would be late if it was for any column.
+	if p.envelope.duplicateMode != NoDuplicates && g.err == nil && childRole <= roleAggregator {
 		p.node.lateness.recordRound(g.children, &g.stats)
 	}
 	g.stats.HasLostReports = g.stats.HasLostReports || g.unreportedCount > 0

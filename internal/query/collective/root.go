@@ -105,7 +105,17 @@ func (r *Root) reduce(ctx context.Context, parts []Part, shared envelope) ([][]b
 // Exchange applies each of operations to parts in a grid column of its own, with
 // verifierCount verifiers each, and returns one finalized result per operation.
 func (r *Root) Exchange(ctx context.Context, parts []Part, operations [][]byte, verifierCount int) ([][]byte, Stats, error) {
-	return r.runRound(ctx, parts, operations, envelope{pieceCount: verifierCount, columnCount: len(operations)}, func(p *parent, tasks []task) []child {
+	return r.exchange(ctx, parts, operations, verifierCount, NoDuplicates)
+}
+
+// ExchangeWithDuplicates is to Exchange what ReduceWithDuplicates is to Reduce. Each relay decides for its own column.
+func (r *Root) ExchangeWithDuplicates(ctx context.Context, parts []Part, operations [][]byte, verifierCount int) ([][]byte, Stats, error) {
+	return r.exchange(ctx, parts, operations, verifierCount, r.node.config.DuplicateMode)
+}
+
+func (r *Root) exchange(ctx context.Context, parts []Part, operations [][]byte, verifierCount int, mode DuplicateMode) ([][]byte, Stats, error) {
+	shared := envelope{pieceCount: verifierCount, columnCount: len(operations), duplicateMode: mode}
+	return r.runRound(ctx, parts, operations, shared, func(p *parent, tasks []task) []child {
 		return p.planColumns(tasks, operations)
 	})
 }

@@ -30,10 +30,12 @@ var (
 	replayRootSteal  = flag.Float64("replay.root-steal", 0.08, "steal share of the root's machine")
 	replayStall      = flag.Duration("replay.stall", 3*time.Millisecond, "mean duration of a stall")
 	replaySigma      = flag.Float64("replay.sigma", 0.7, "standard deviation of the logarithm of a stall's duration")
+	replayVerifiers  = flag.Int("replay.verifiers", 0, "if positive, the second round is an exchange with this many verifiers per column")
+	replayChangeRate = flag.Float64("replay.change-rate", 0, "probability that a machine gets a new steal share before a query")
 	replaySeed       = flag.Uint64("replay.seed", 1, "seed of the machines and their stalls")
 )
 
-const replayWorkerCount, replayWarmupCount = 1000, 25
+const replayWorkerCount, replayColumnCount, replayWarmupCount = 1000, 32, 25
 
 // replayOperator computes on a stallingCore. Its operation is the index of the round.
 type replayOperator struct {
@@ -43,18 +45,18 @@ type replayOperator struct {
 }
 
 func (o replayOperator) RunTask(ctx context.Context, session *Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
-	const secondRoundShare = 0.4
-	// A busy host also shares the core's caches and its sibling thread.
-	factor := 1 + o.core.stealShare
-	extentFactor := 0.0
+	secondRoundShare := 0.4
+	if *replayVerifiers > 0 {
+		secondRoundShare /= replayColumnCount
+	}
+	factor := 0.0
 	for _, batches := range ranges {
 		if batches.Extent == snapshot.ExtentID(o.worker)+1 {
-			extentFactor++
+			factor++
 		} else {
-			extentFactor += *replayCopyFactor
+			factor += *replayCopyFactor
 		}
 	}
-	factor *= extentFactor
 	_, unpin, err := Load(ctx, session, fmt.Sprint(ranges), func() (struct{}, func(), error) {
 		if o.round > 0 {
 			return struct{}{}, nil, o.computeShare(ctx, factor**replayStateShare)
@@ -72,8 +74,9 @@ func (o replayOperator) RunTask(ctx context.Context, session *Session, ranges []
 func (o replayOperator) computeShare(ctx context.Context, share float64) error {
 	const morsel, readProbability, meanReadTime = 500 * time.Microsecond, 0.3, 3 * time.Millisecond
 	o.core.mu.Lock()
-	remaining := time.Duration(share * drawLogNormal(o.core.random, 0.25) * float64(*replayTask))
-	hasRead, readTime := o.core.random.Float64() < readProbability, time.Duration(drawLogNormal(o.core.random, 1)*float64(meanReadTime))
+	// A busy host also shares the core's caches and its sibling thread.
+	remaining := time.Duration(share * (1 + o.core.stealShare) * drawLogNormal(o.core.random, 0.25) * float64(*replayTask))
+	hasRead, readTime := o.core.random.Float64() < readProbability*min(1, share/0.4), time.Duration(drawLogNormal(o.core.random, 1)*float64(meanReadTime))
 	o.core.mu.Unlock()
 	if hasRead && remaining > 0 {
 		cpu.Block(ctx, func() { time.Sleep(readTime) })
@@ -92,7 +95,18 @@ func (o replayOperator) Merge(partials [][]byte) ([]byte, error) {
 	return nil, nil
 }
 
+func (o replayOperator) Finalize(partials [][]byte) ([]byte, error) {
+	o.core.compute(*replayTask * time.Duration(len(partials)) / 100)
+	return nil, nil
+}
+
+func (o replayOperator) Split(partials [][]byte, count int) ([][]byte, error) {
+	_, err := o.Finalize(partials)
+	return make([][]byte, count), err
+}
+
 type replayCluster struct {
+	random       *rand.Rand
 	root         *Node
 	transport    rpc.Transport
 	directory    *Directory
@@ -121,6 +135,7 @@ func newReplayCluster(t *testing.T) *replayCluster {
 		peers[index].Name = fmt.Sprint("w", index)
 	}
 	c.directory = NewDirectory(peers)
+	c.random = random
 	stealShare := *replayRootSteal
 	for index, peer := range peers {
 		if index > 0 && index%machineSize == 0 {
@@ -128,7 +143,7 @@ func newReplayCluster(t *testing.T) *replayCluster {
 		}
 		worker, mux := snapshot.WorkerID(index), new(rpc.Mux)
 		core := &stallingCore{stealShare: stealShare, random: rand.New(rand.NewPCG(*replaySeed, uint64(index)+1))}
-		transport := &stallingTransport{network.Listen(peer.Name, newStallingMux(mux, core)), peer.Name, core, &c.messageCount}
+		transport := &stallingTransport{Transport: network.Listen(peer.Name, newStallingMux(mux, core)), name: peer.Name, core: core, messageCount: &c.messageCount}
 		node := NewNode(Config{
 			Self: peer, Transport: transport, Seed: uint64(index), Cores: cpu.NewScheduler(1), DuplicateMode: mode,
 			DecodeOperation: func(_ context.Context, operation []byte) (Operator, error) {
@@ -181,6 +196,32 @@ func (c *replayCluster) getBusyTime() (total time.Duration) {
 	return total
 }
 
+// changeStealShares spares the root's machine.
+func (c *replayCluster) changeStealShares() {
+	for machine := range slices.Chunk(c.cores[machineSize:], machineSize) {
+		if share := drawStealShare(c.random); c.random.Float64() < *replayChangeRate {
+			for _, core := range machine {
+				core.mu.Lock()
+				core.stealShare = share
+				core.mu.Unlock()
+			}
+		}
+	}
+}
+
+func (c *replayCluster) runRound(ctx context.Context, root *Root, round byte) (stats Stats, err error) {
+	if round == 0 || *replayVerifiers == 0 {
+		_, stats, err = root.ReduceWithDuplicates(ctx, c.parts, []byte{round}, false)
+		return stats, err
+	}
+	operations := make([][]byte, replayColumnCount)
+	for column := range operations {
+		operations[column] = []byte{round, byte(column)}
+	}
+	_, stats, err = root.ExchangeWithDuplicates(ctx, c.parts, operations, *replayVerifiers)
+	return stats, err
+}
+
 func (c *replayCluster) runQuery(t *testing.T, account Account, samples replaySamples) {
 	ctx, startTime := WithOrigin(t.Context(), Origin{Account: account}), time.Now()
 	initialBusyTime, initialMessageCount := c.getBusyTime(), c.messageCount.Load()
@@ -189,7 +230,7 @@ func (c *replayCluster) runQuery(t *testing.T, account Account, samples replaySa
 	var total Stats
 	for round := range byte(1 + min(*replayTask, 1)) {
 		roundStart := time.Now()
-		_, stats, err := root.ReduceWithDuplicates(ctx, c.parts, []byte{round}, false)
+		stats, err := c.runRound(ctx, root, round)
 		require.NoError(t, err)
 		total.Add(stats)
 		summary := stats.Profile.Summarize()
@@ -233,6 +274,7 @@ func TestReplayStalls(t *testing.T) {
 			if index == replayWarmupCount {
 				clear(s)
 			}
+			c.changeStealShares()
 			c.runQuery(t, NewAccount(uint32(index)), s)
 		}
 		line := fmt.Sprintf("mean %.1f p50 %.0f p90 %.0f p99 %.0f", s.getMean("query"), s.getQuantile("query", 0.5), s.getQuantile("query", 0.9), s.getQuantile("query", 0.99))

@@ -13,10 +13,9 @@ import (
 
 // stallingCore is a virtual core that the hypervisor takes away for stealShare of the time. It serves its users in their order of arrival.
 type stallingCore struct {
+	mu         sync.Mutex
 	stealShare float64
-
-	mu     sync.Mutex
-	random *rand.Rand
+	random     *rand.Rand
 	// The core stalls next from stallStart to stallEnd, and has work until busyEnd.
 	stallStart, stallEnd, busyEnd time.Time
 	busyTime                      time.Duration
@@ -67,6 +66,26 @@ type stallingTransport struct {
 	name         string
 	core         *stallingCore
 	messageCount *atomic.Int64
+	// connections has a channel for each peer and lane, which is closed after the handshake.
+	connections sync.Map
+}
+
+// methodHello stands for the handshake of a connection. No node has a handler for it.
+const methodHello rpc.Method = 0
+
+// connect takes two round trips at the first call, of which the peer's kernel answers one.
+func (t *stallingTransport) connect(ctx context.Context, peer rpc.Peer, lane rpc.Lane) {
+	connected := make(chan struct{})
+	if earlier, exists := t.connections.LoadOrStore([2]any{peer.Name, lane}, connected); exists {
+		<-earlier.(chan struct{})
+		return
+	}
+	defer close(connected)
+	t.core.compute(sendCost)
+	time.Sleep(2 * oneWayDelay)
+	t.core.compute(receiveCost + sendCost)
+	_, _ = t.Transport.Call(ctx, peer, lane, methodHello, []byte{0}) // The error is the answer.
+	t.core.compute(receiveCost)
 }
 
 func (t *stallingTransport) Call(ctx context.Context, peer rpc.Peer, lane rpc.Lane, method rpc.Method, request []byte) ([]byte, error) {
@@ -74,7 +93,6 @@ func (t *stallingTransport) Call(ctx context.Context, peer rpc.Peer, lane rpc.La
 		return t.Transport.Call(ctx, peer, lane, method, append([]byte{1}, request...))
 	}
 	t.messageCount.Add(2)
-	t.core.compute(sendCost)
 	callContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var reply []byte
 	var err error
@@ -82,6 +100,8 @@ func (t *stallingTransport) Call(ctx context.Context, peer rpc.Peer, lane rpc.La
 	go func() {
 		defer close(done)
 		defer cancel()
+		t.connect(callContext, peer, lane)
+		t.core.compute(sendCost)
 		reply, err = t.Transport.Call(callContext, peer, lane, method, append([]byte{0}, request...))
 		t.core.compute(receiveCost)
 	}()

@@ -1,5 +1,11 @@
 package driver
 
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/query/collective"
+)
+
 // A round may have duplicate tasks if its leaves' messages are at most 1/duplicateRawBytesDivisor of the raw size of the records.
 // Even if every task of several rounds is sent twice, a query that is close to the limit of 1% then stays below it.
 const (
@@ -16,4 +22,19 @@ func (e *execution) allowsDuplicates(messageBytes float64) bool {
 	roundBytes := (messageBytes + envelopeBytes) * float64(e.whole.taskCount)
 	rawBytes := float64(e.whole.recordCount * e.request.RecordBytes)
 	return e.service.config.DuplicatesIgnoreRawBytes || roundBytes*duplicateRawBytesDivisor <= rawBytes
+}
+
+// exchangeFunc is collective.Root.Exchange, with or without duplicates.
+type exchangeFunc func(ctx context.Context, parts []collective.Part, operations [][]byte, verifierCount int) ([][]byte, collective.Stats, error)
+
+// chooseExchange takes the size of one task's results for all operations together.
+func (e *execution) chooseExchange(operations [][]byte, resultBytes float64) exchangeFunc {
+	messageBytes := resultBytes
+	for _, operation := range operations {
+		messageBytes += float64(len(operation) + envelopeBytes)
+	}
+	if e.allowsDuplicates(messageBytes) {
+		return e.root.ExchangeWithDuplicates
+	}
+	return e.root.Exchange
 }

@@ -147,18 +147,19 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 		operations[index] = operation.EncodeTopK(&c.scope, &columns[index])
 	}
 	if round.IsOverlapping {
-		return c.exchangeWithLock(ctx, c.service.overlappingExchange, c.data, stats, operations, chosen.verifierCount)
+		return c.exchangeWithLock(ctx, c.service.overlappingExchange, c.root.Exchange, c.data, stats, operations, chosen.verifierCount)
 	}
-	return c.exchange(ctx, c.data, stats, operations, chosen.verifierCount)
+	run := c.chooseExchange(operations, round.Volume.TaskBytes/float64(c.data.taskCount))
+	return c.exchangeWithLock(ctx, c.service.exchange, run, c.data, stats, operations, chosen.verifierCount)
 }
 
 // exchange runs a round through the grid, with one column for each of operations.
 func (e *execution) exchange(ctx context.Context, data dataset, stats RoundStats, operations [][]byte, verifierCount int) ([][]byte, error) {
-	return e.exchangeWithLock(ctx, e.service.exchange, data, stats, operations, verifierCount)
+	return e.exchangeWithLock(ctx, e.service.exchange, e.root.Exchange, data, stats, operations, verifierCount)
 }
 
 func (e *execution) exchangeWithLock(
-	ctx context.Context, lock *exchangeLock, data dataset, stats RoundStats, operations [][]byte, verifierCount int,
+	ctx context.Context, lock *exchangeLock, run exchangeFunc, data dataset, stats RoundStats, operations [][]byte, verifierCount int,
 ) ([][]byte, error) {
 	if e.request.WarmupTurn > 0 {
 		return nil, errors.New("a warm-up ends before an exchange, whose lock other queries would wait for")
@@ -171,6 +172,6 @@ func (e *execution) exchangeWithLock(
 	defer e.service.load.Add(-exchangeLoad)
 	stats.Method += fmt.Sprintf(", %d x %d verifiers", len(operations), verifierCount)
 	return e.recordRound(stats, func() ([][]byte, collective.Stats, error) {
-		return e.root.Exchange(ctx, data.parts, operations, verifierCount)
+		return run(ctx, data.parts, operations, verifierCount)
 	})
 }
