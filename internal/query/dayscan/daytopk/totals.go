@@ -101,6 +101,9 @@ func (t *Totals) openDays() (recordCount uint64, err error) {
 			t.added = append(t.added, t.openScan(rows, t.weight))
 		}
 	}
+	for _, rows := range t.added {
+		rows.SetTaskRowCount(int(divided.RecordCount))
+	}
 	t.sumNullKey()
 	return divided.RecordCount, nil
 }

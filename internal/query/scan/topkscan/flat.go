@@ -10,6 +10,9 @@ import (
 
 var _ topk.FlatSource = (*Totals)(nil)
 
+// SetTaskRowCount states that t belongs to a task of rowCount records, such as one with day files. It precedes all other calls.
+func (t *Totals) SetTaskRowCount(rowCount int) { t.taskRowCount = rowCount }
+
 // IsSelectionFlat implements topk.FlatSource.
 func (t *Totals) IsSelectionFlat() bool {
 	t.lock()
@@ -39,7 +42,7 @@ func (t *Totals) maybeSkipLeaders() bool {
 // sampleFlatSelection reports whether a sample shows that the patterns select a small share of a large task's keys, none of which is frequent.
 func (t *Totals) sampleFlatSelection() (matchCount int, isFlat bool) {
 	rowCount := t.countSegmentRows()
-	if rowCount < t.minLargeRowCount || len(t.parts[0].patterns) == 0 || t.parts[0].weight != nil {
+	if len(t.parts) == 0 || max(rowCount, t.taskRowCount) < t.minLargeRowCount || len(t.parts[0].patterns) == 0 || t.parts[0].weight != nil {
 		return 0, false
 	}
 	if slices.ContainsFunc(t.parts, func(part *totalsPart) bool { return part.sample == nil }) {

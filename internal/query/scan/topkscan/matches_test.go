@@ -65,4 +65,12 @@ func TestMatchesOfShortWindowsEqualNaiveGrouping(t *testing.T) {
 		totals.Close()
 		checkListedMatches(t, c, logURL)
 	}
+	for taskRowCount, isFlat := range map[int]bool{defaultMinLargeRowCount - 1: false, defaultMinLargeRowCount: true} {
+		c := log.WithFilter(cut, newPattern(plan.Like, "%/absent/%"))
+		totals, err := NewTotals(t.Context(), c.Input, logURL, plan.Column{})
+		require.NoError(t, err)
+		totals.SetTaskRowCount(taskRowCount)
+		require.Equal(t, isFlat, totals.IsSelectionFlat())
+		totals.Close()
+	}
 }

@@ -56,6 +56,8 @@ type totalsState struct {
 	startTick uint64
 	// These two have their default values, except in tests.
 	mergeRangeCodes, minLargeRowCount int
+	// taskRowCount is 0 unless the parts are only some of a task's records.
+	taskRowCount int
 	// nullKey has the fields of the summary that are exact.
 	nullKey    topk.Summary
 	prefetcher keyPrefetcher
