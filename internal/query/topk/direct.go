@@ -105,7 +105,7 @@ func (s *search) verifyAndListFirstKeys(ctx context.Context) error {
 	rounds, ctx := panics.NewErrorGroupWithContext(ctx)
 	var page []keyEntry
 	rounds.Go(func() (err error) {
-		page, err = pager.requestPage(ctx, "ties", Request{MergeLimit: s.K})
+		page, err = pager.requestPage(ctx, "ties", Request{MergeLimit: s.K, CompressesQuickly: s.isLarge()})
 		return err
 	})
 	rounds.Go(func() error { return s.verify(ctx, s.listSurvivors(s.getProvenBound())) })
