@@ -24,6 +24,8 @@ type draftColumn struct {
 	hashes   []keyhash.Hash
 	trigrams *trigramCollector
 	terms    *termCollector
+	// rankedTerms is set from writeTermIndex until writeHeavyValues has ended.
+	rankedTerms []rankedTerm
 	// scanTexts reads the texts of ascending codes from the source again. Only the key column has it.
 	scanTexts func(codes []uint32, visit func(text []byte))
 	isKey     bool

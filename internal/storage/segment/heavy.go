@@ -46,6 +46,7 @@ func (c *Column) ReadHeavyValues(measure schema.ColumnID) (HeavyValues, bool) {
 
 // writeHeavyValues indexes the key column by every measure, and the other likely keys by the likeliest measure.
 func (b *builder) writeHeavyValues(column *draftColumn) {
+	defer func() { column.rankedTerms = nil }()
 	measures, limit := b.measures, b.rowCount/rowsPerHeavyKey
 	if column.id != b.header.keyColumn {
 		if !column.isIdentifier || column.maxCount <= 1 || column.distinctCount < minHeavyValues {
@@ -65,6 +66,7 @@ func (b *builder) writeHeavyValues(column *draftColumn) {
 			}
 			column.maxLightSum = heavy.MaxOtherSum
 			writeLevels(b, column, measure.id, sums, heavy.MaxOtherSum)
+			writeTermDirectories(b, column, measure.id, sums, heavy.MaxOtherSum)
 		}
 		tag := newVariantTag(column.id, heavyValuesSection, uint32(measure.id))
 		b.output.WriteSection(tag, slices.Concat(viewBytes(heavy.Digests), viewBytes(heavy.Sums), viewBytes([]uint64{heavy.MaxOtherSum})))

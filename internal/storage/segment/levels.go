@@ -49,10 +49,14 @@ func computeLevel(weight, residual uint64, maxLevel uint32) uint32 {
 	return level
 }
 
+// hasLevels requires that all keys have runs. The totals of light keys would otherwise take a scan of all rows.
+func (b *builder) hasLevels(column *draftColumn) bool {
+	return column.isKey && b.order == schema.KeyOrder && b.hasRankedSize() && b.hasSharedKeys(column)
+}
+
 // writeLevels takes the weight of each code of column, and the residual of its directory.
 func writeLevels[T uint32 | uint64](b *builder, column *draftColumn, measure schema.ColumnID, weights []T, residual uint64) {
-	// Unless all keys have runs, the totals of the keys of a level take a scan of all rows.
-	if !column.isKey || b.order != schema.KeyOrder || !b.hasRankedSize() || !b.hasSharedKeys(column) || residual == 0 {
+	if !b.hasLevels(column) || residual == 0 {
 		return
 	}
 	levels, maxLevel := make([]uint32, len(weights)), getMaxLevel(measure)

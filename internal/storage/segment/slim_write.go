@@ -25,7 +25,7 @@ func newSlimFilter(column schema.ColumnID) func(pagefile.Tag) bool {
 	return func(tag pagefile.Tag) bool {
 		// These indexes serve filters on whole segments, which the projections answer. See journal/cut-hours.md.
 		switch sectionKind(tag >> 32) {
-		case subsetsSection, levelsSection, lightHistogramsSection, rankedCodesSection, rankedCountsSection:
+		case subsetsSection, levelsSection, lightHistogramsSection, termDirectoriesSection, rankedCodesSection, rankedCountsSection:
 			return false
 		}
 		switch tag &^ compressedFlag {

@@ -237,10 +237,7 @@ func (b *builder) writeColumnSubsets(key, column *draftColumn) {
 	pages.AddPage(viewBytes(words))
 	for _, subset := range column.subsets {
 		byCount, bySum := subset.byCount.finish(key), subset.bySum.finish(key)
-		for _, count := range byCount.Sums {
-			byCount.Counts = append(byCount.Counts, uint32(count))
-		}
-		byCount.Sums = nil
+		byCount.convertToCounts()
 		pages.AddPage(byCount.encode())
 		pages.AddPage(bySum.encode())
 	}

@@ -50,3 +50,11 @@ func (d *directoryDraft) finish(key *draftColumn) Directory {
 	}
 	return keys
 }
+
+// convertToCounts replaces Sums by Counts.
+func (d *Directory) convertToCounts() {
+	for _, count := range d.Sums {
+		d.Counts = append(d.Counts, uint32(count))
+	}
+	d.Sums = nil
+}

@@ -185,6 +185,8 @@ func (b *builder) writeTermIndex(column *draftColumn) {
 	if len(chosen) == 0 {
 		return
 	}
+	column.rankedTerms = b.chooseRankedTerms(column, chosen)
+	writeTermDirectories(b, column, 0, column.counts, uint64(column.maxInfrequentCount))
 	entries := make([]termEntry, len(chosen))
 	for index, runs := range chosen {
 		if len(runs.encoded) > 8*wordCount {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -26,6 +27,15 @@ func (m *PatternMatcher) MaybeScanIndexedRuns() iter.Seq[bitpack.Range] {
 		return term.MaybeScanRuns()
 	}
 	return nil
+}
+
+// MaybeReadDirectory is segment.TermMatches.ReadDirectory for a term that every matching text contains.
+func (m *PatternMatcher) MaybeReadDirectory(measure schema.ColumnID) (segment.Directory, bool) {
+	term, _ := m.findLongestTerm()
+	if term.Length == 0 || m.IsNegated {
+		return segment.Directory{}, false
+	}
+	return term.ReadDirectory(measure)
 }
 
 // consultTermIndex sets Matches, and either isIndexed or groups. It decides every group that the term index covers if the pattern is a term between percent

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/shardstat/shardstat/internal/base/cutoff"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -21,6 +22,8 @@ type directory struct {
 	subset *rowSubset
 	// isExact states that the weights are the totals of the directory's rows, and that the part has all or nearly all of those.
 	isExact bool
+	// hasOnlyTermKeys states that the directory and its residual cover only the keys with a term that a pattern requires.
+	hasOnlyTermKeys bool
 	// histogram is nil until findResidual has needed it.
 	histogram *cutoff.Histogram
 }
@@ -39,13 +42,38 @@ func (p *totalsPart) openDirectory(compute func(computedSubset) segment.Director
 
 func (p *totalsPart) openWholeDirectory() (directory, bool) {
 	if p.weight == nil {
-		return directory{Directory: p.key.ReadFrequentDirectory(), isExact: p.hasFewRejectedRows()}, true
+		return directory{Directory: p.key.ReadFrequentDirectory(), isExact: p.areSegmentWeightsExact()}, true
 	}
 	heavy, isStored := p.key.ReadHeavyValues(p.weight.GetID())
-	minNumber, _ := p.weight.GetNumberBounds()
-	isExact := p.rows.isComplete() && minNumber >= 0 && p.weight.Sum.High == 0 || p.hasFewRejectedRows() && p.getCellKind() == narrowCell
 	stored := segment.Directory{Digests: heavy.Digests, Sums: heavy.Sums, Residual: heavy.MaxOtherSum}
-	return directory{Directory: stored, isExact: isExact}, isStored
+	return directory{Directory: stored, isExact: p.areSegmentWeightsExact()}, isStored
+}
+
+// areSegmentWeightsExact returns directory.isExact for the weights of keys in the whole segment.
+func (p *totalsPart) areSegmentWeightsExact() bool {
+	if p.weight == nil {
+		return p.hasFewRejectedRows()
+	}
+	minNumber, _ := p.weight.GetNumberBounds()
+	return p.rows.isComplete() && minNumber >= 0 && p.weight.Sum.High == 0 || p.hasFewRejectedRows() && p.getCellKind() == narrowCell
+}
+
+// maybeOpenTermDirectory returns false unless one of the patterns has a directory that reaches well beyond the goal's rank.
+func (p *totalsPart) maybeOpenTermDirectory(goal leaderGoal) (directory, bool) {
+	const minKeysPerRank = 2
+	var measure schema.ColumnID
+	if p.weight != nil {
+		measure = p.weight.GetID()
+	}
+	if p.subset != nil {
+		return directory{}, false
+	}
+	for _, pattern := range p.patterns {
+		if keys, isStored := pattern.MaybeReadDirectory(measure); isStored && (keys.Residual <= 1 || len(keys.Digests) >= minKeysPerRank*goal.rank) {
+			return directory{Directory: keys, isExact: p.areSegmentWeightsExact(), hasOnlyTermKeys: true}, true
+		}
+	}
+	return directory{}, false
 }
 
 // correctWeights takes ascending keys with their weights in an exact directory. It returns those whose totals in the part are positive.

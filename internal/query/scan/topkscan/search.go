@@ -66,6 +66,11 @@ func (p *totalsPart) searchDirectory(ctx context.Context, goal leaderGoal) (keyL
 	if keys, isSufficient := p.maybeOpenLeadingDirectory(goal); isSufficient {
 		return p.searchKeys(ctx, keys, goal)
 	}
+	if keys, isStored := p.maybeOpenTermDirectory(goal); isStored {
+		if leaders, isFound := p.searchKeys(ctx, keys, goal); isFound {
+			return leaders, true
+		}
+	}
 	keys, isStored := p.openDirectory(func(subset computedSubset) segment.Directory {
 		return subset.listHeaviestKeys(ctx, p.chooseDirectoryLimit(goal))
 	})
@@ -96,7 +101,7 @@ func (p *totalsPart) maybeOpenLeadingDirectory(goal leaderGoal) (keys directory,
 
 func (p *totalsPart) searchKeys(ctx context.Context, keys directory, goal leaderGoal) (keyList, bool) {
 	s := &keySearch{totalsPart: p, keys: keys, goal: goal, tester: p.newKeyTester(), leaders: emptyKeyList, needsCorrection: keys.isExact}
-	if keys.subset == nil {
+	if keys.subset == nil && !keys.hasOnlyTermKeys {
 		s.levels = p.key.OpenLevels(p.query.weight.ID)
 	}
 	if keys.isExact && len(p.patterns) == 0 {
