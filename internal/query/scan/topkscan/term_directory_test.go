@@ -62,10 +62,10 @@ func checkTermDirectories(t *testing.T, log scantest.Case) {
 	}
 }
 
-// buildTermLog puts one URL in 12 below /fonts/. Those have small sizes from minSize on, and NULL too if that is negative.
+// buildTermLog puts one URL in 30 below /fonts/. Those have small sizes from minSize on, and NULL too if that is negative.
 func buildTermLog(t *testing.T, random *rand.Rand, minSize int64) scantest.Case {
 	const rowCount = 80_000
-	isFont := func(url int64) bool { return keyhash.Mix(url)%12 == 0 }
+	isFont := func(url int64) bool { return keyhash.Mix(url)%30 == 0 }
 	var urls []int64
 	source := generateRequestLog(random, rowCount, rowCount, func(url int64) (int64, bool) {
 		if urls = append(urls, url); isFont(url) {
@@ -79,7 +79,7 @@ func buildTermLog(t *testing.T, random *rand.Rand, minSize int64) scantest.Case 
 		if isFont(url) {
 			directory = "fonts"
 		}
-		texts.AppendText(fmt.Appendf(nil, "%03d/%s/%d", url%500, directory, url))
+		texts.AppendText(fmt.Appendf(nil, "%03d/%s/of/this/test/%d", url%500, directory, url))
 	}
 	source.Vectors[0] = texts
 	options := segment.Options{Layout: schema.Layout{Order: schema.KeyOrder, KeyColumn: logURL.ID, ClusterColumn: logCustomer.ID}, MinRankedRows: 1}
