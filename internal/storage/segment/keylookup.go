@@ -177,7 +177,7 @@ func (l *ColumnLookup) ListCachedDigests() (digests []Digest, unknown []keyhash.
 	for index, hashes := range l.hashes {
 		switch result := l.getResult(l.getReference(index)); {
 		case result&isComplete == 0:
-			unknown = append(unknown, hashes)
+			unknown = append(slices.Grow(unknown, len(l.hashes)-index), hashes)
 		case result&hasCode != 0:
 			digests = append(digests, NewDigest(hashes.Start, result.getCode()))
 		}
