@@ -126,7 +126,7 @@ One shard of 1,000 with 10^8 `cdn` records, one thread, warm; medians in ms, on 
 The last column was planned as for several tasks. What remains is mostly the scan of the time column and of the late rows, and cache misses on the hashes.
 
 With 1,000 simulated tasks of 7,000 to 100,000 keys, every search took the first round, one exchange, and a verification with the ties beside it. For 10^8 keys the exchange moves 605 MB, and
-a leaf, a relay and a verifier compute for about 2.5, 3.7 and 6.3 ms. A probe of the driver's own task could replace the first round; one task may misjudge the size of the selection, so I did not try it.
+a leaf, a relay and a verifier compute for about 2.5, 3.7 and 6.3 ms. A probe of the driver's own task could replace the first round; one task may misjudge the size of the selection, so I did not try it. It [now runs beside that round](flat-rounds.md).
 
 Wrong guesses:
 

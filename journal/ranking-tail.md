@@ -104,7 +104,7 @@ Two workers with 10^8 records each over 10^9 keys took 14.0, 14.0 and 14.5 s of 
 An overlap would hide only the ends of 16 rounds, and needs two windows in memory. That is an inference: the slowest machine was not profiled.
 
 The CPU time would fall with slices by key instead of by hash. A dictionary is sorted, so a slice would read only its own part, once, and need no window. From the profile I estimate 6.6 s per worker instead of 11, since sorting, merging and the pilot remain.
-It needs splitters from a sample, and a fallback for tasks whose keys all lie in one slice.
+It needs splitters from a sample, and a fallback for tasks whose keys all lie in one slice. Both were [built later](flat-rounds.md#near-uniform-numbers-in-key-order), without splitters.
 
 ## Interactions
 
