@@ -77,7 +77,7 @@ func (r *bracketReader) readSection(ctx context.Context, index rankIndex, random
 		}
 	}
 	if r.BucketWidth > 0 {
-		r.addToBuckets(index, int(start), int(end))
+		r.addToBuckets(newSequentialIndex(index), int(start), int(end))
 	}
 	return section
 }

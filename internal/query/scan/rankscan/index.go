@@ -77,6 +77,19 @@ func newStoredIndex(base rankIndex, allowed rowfilter.CodeInterval, rejected sor
 	return &storedIndex{base: base, allowed: allowed, rejected: rejected, skippedCount: base.CountRowsBelow(allowed.Start)}
 }
 
+// newSequentialIndex returns index in a form for many calls with ascending codes, by one goroutine.
+func newSequentialIndex(index rankIndex) rankIndex {
+	switch typed := index.(type) {
+	case *segment.Column:
+		return typed.NewRankCursor()
+	case *storedIndex:
+		sequential := *typed
+		sequential.base = newSequentialIndex(typed.base)
+		return &sequential
+	}
+	return index
+}
+
 func (s *storedIndex) CountRowsBelow(code int) int {
 	code = min(max(code, s.allowed.Start), s.allowed.End)
 	return s.base.CountRowsBelow(code) - s.skippedCount - s.rejected.CountRowsBelow(code)
