@@ -115,6 +115,10 @@ func (g *gathering) maybeStartDuplicate(ctx context.Context, child *childState) 
 	if child.duplicate.cancel != nil || len(child.attempts) > 1 {
 		return
 	}
+	// The root knows only the queries of one coordinator, but those of all reach this node.
+	if g.node.sessions.countUsed() > maxDuplicateConcurrency {
+		return
+	}
 	for attemptIndex := 1; attemptIndex < child.attemptCount; attemptIndex++ {
 		calls := child.listCalls(attemptIndex)
 		if slices.ContainsFunc(calls, g.isAvoidedCall) {

@@ -114,8 +114,15 @@ func TestTiedDuplicatesDelayNoTaskAndAreCanceled(t *testing.T) {
 
 func TestRoundsWithoutIdleCapacityOrLateTasksHaveNoDuplicates(t *testing.T) {
 	for name, prepare := range map[string]func(*duplicateCluster){
-		"equal tasks":     func(c *duplicateCluster) { c.setTaskTime(3, extentTime) },
-		"busy cluster":    func(c *duplicateCluster) { c.health.Concurrency = maxDuplicateConcurrency + 1 },
+		"equal tasks":  func(c *duplicateCluster) { c.setTaskTime(3, extentTime) },
+		"busy cluster": func(c *duplicateCluster) { c.health.Concurrency = maxDuplicateConcurrency + 1 },
+		"other coordinators": func(c *duplicateCluster) {
+			for number := range uint64(maxDuplicateConcurrency) {
+				sessions := c.workers[0].node.sessions
+				session := sessions.open(queryID{RootNonce: 99, Number: number}, finishedQueries{})
+				c.t.Cleanup(func() { sessions.release(session) })
+			}
+		},
 		"warm-up":         func(c *duplicateCluster) { c.health.IsBackground = true },
 		"avoided partner": func(c *duplicateCluster) { c.health.Avoided, c.parts = []snapshot.WorkerID{4}, c.parts[:4] },
 		"larger task": func(c *duplicateCluster) {

@@ -55,6 +55,16 @@ func (t *sessionTable) release(session *Session) {
 	t.endSessionsLocked(func(*Session) bool { return t.isClosed })
 }
 
+// countUsed returns the number of queries for which the node is working or waiting.
+func (t *sessionTable) countUsed() (count int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, session := range t.sessions {
+		count += min(session.userCount, 1)
+	}
+	return count
+}
+
 func (t *sessionTable) endIdleSessions() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
