@@ -104,6 +104,9 @@ Two workers of that size, one thread and 3,400 MiB each, three alternated runs, 
 | Mode | 10.4, 6.4, 6.6 | 3.9, 4.9, 4.5 | 798, 385, 397 | 54, 54, 82 |
 | Top-10 of half the day | 3.2, 4.2, 3.5 | 2.3, 2.2, 2.5 | 149, 122, 112 | 27, 45, 66 |
 
+The first version read a request on one core, and would have lost to the windows on a worker with many. A task now divides the request's range among its cores.
+With two threads and 5 x 10^7 records on each of two workers, the mode took 1.9, 1.9 and 2.0 s with hashes, 1.7, 1.8 and 1.9 s on one core, and 1.2, 1.4 and 1.3 s now. More threads were not measured.
+
 ### What stands in the way
 
 At full size a typical worker computed for 11 s, of which 7.5 were the task's and 2.2 were merges. Scaled by the figures above, that becomes about 6.7 s, and the query about 17 s less what the overlap hides.
@@ -112,7 +115,6 @@ At full size a typical worker computed for 11 s, of which 7.5 were the task's an
 - Merging 25 dictionaries is half of the task's time, and a relay merges as many keys again. A bitonic merge of 32-bit lanes might take 4 ns instead of 11, but would leave over 5 s. It was not built.
 - Sending the dictionaries unmerged would halve the task's time, for 36% more bytes from each.
 - Texts, sums and uneven numbers still use the windows.
-- A task reads one request on one core. Only its columns run in parallel, so few workers with many cores gain less, or may lose. That was not measured.
 
 ## One worker with a day file
 

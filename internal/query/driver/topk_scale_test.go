@@ -27,7 +27,7 @@ func TestNearUniformNumbersAreSweptInKeyOrder(t *testing.T) {
 		"an outlier":     {func(rank int64) int64 { return rank + rank/(keyCount-1)<<50 }, "pilot"},
 	} {
 		random, counts := rand.New(rand.NewPCG(1, 0)), map[int64]int64{}
-		config := Config{SizeShift: 8, RouteCosts: RouteCosts{MaxTreeBytes: 8 << 10, MessageBytes: 64, MaxNodeBytes: 1 << 20}}
+		config := Config{SizeShift: 8, Parallelism: 3, RouteCosts: RouteCosts{MaxTreeBytes: 8 << 10, MessageBytes: 64, MaxNodeBytes: 1 << 20}}
 		config.Hasher.DroppedBits = keyhash.Bits - 20
 		cluster := newTestCluster(t, random, config, generateBatches(workerCount, rowCount, func() (ts, object, size int64) {
 			object, size = test.convertKey(random.Int64N(keyCount)), random.Int64N(10)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -15,6 +16,10 @@ import (
 type SortedSource interface {
 	// MaybeOpenSortedKeys returns lists whose counts add up to the totals. They are valid for one round, on one goroutine.
 	MaybeOpenSortedKeys() (lists []SortedKeys, isOpen bool)
+	// GetParallelism returns the number of cores that ForEach may use, at least 1.
+	GetParallelism() int
+	// ForEach calls run with each index in [0, count), on those cores.
+	ForEach(count int, run func(index int))
 }
 
 // SortedKeys is distinct, ascending numbers, each with a count that may be 0.
@@ -41,45 +46,61 @@ type scaledScan struct {
 
 // reportScaled is Report for a request with a Scale. A task whose keys do not suit it declines: it reports the largest residual.
 func (o *Operator) reportScaled(source Source, ranges []keyhash.Range) ([]byte, error) {
-	scan, isOpen := &scaledScan{scaler: o.Scale.newScaler(), ranges: ranges}, false
-	if sorted, isSorted := source.(SortedSource); isSorted {
-		scan.lists, isOpen = sorted.MaybeOpenSortedKeys()
+	head := header{summary: source.GetSummary()}
+	sorted, isAccepted := source.(SortedSource)
+	var scans []*scaledScan
+	if isAccepted {
+		scans, isAccepted = o.maybeOpenScans(sorted, ranges)
 	}
-	if len(ranges) > 1 {
-		scan.selected = keyhash.NewRangeSet(ranges)
-	}
-	// A probe tests the whole hash space before the search spends any time on it.
-	const probedPieceCount = 64
-	head, pieceCount := header{summary: source.GetSummary()}, 1
-	if o.IsProbe {
-		pieceCount = probedPieceCount
-	}
-	if !isOpen || !scan.areKeysEven(o.Range, pieceCount) {
+	if !isAccepted {
 		head.residual = math.MaxUint64
 	}
-	if head.residual > 0 || o.IsProbe || len(ranges) == 0 {
-		scan.lists = nil
+	switch {
+	case len(scans) > 0 && o.Kind == Buckets:
+		return o.reportScaledBuckets(sorted, scans, head)
+	case len(scans) > 0:
+		return o.reportScaledKeys(sorted, scans, head)
+	case o.Kind == Buckets:
+		return head.encodeReport(encodeBuckets(nil)), nil
 	}
-	if o.Kind == Buckets {
-		const listBytes = 2 * bucketBlockSize * 16 // Decoded buckets, and their share of the sum.
-		if err := o.Memory.Cover(int64(len(scan.lists)) * listBytes); err != nil {
-			return nil, err
+	return o.encodeKeyReport(head, nil), nil
+}
+
+// maybeOpenScans divides ranges among the task's cores, in ascending order. A probe needs no scan.
+func (o *Operator) maybeOpenScans(source SortedSource, ranges []keyhash.Range) (scans []*scaledScan, isAccepted bool) {
+	// A probe tests the whole hash space before the search spends any time on it.
+	const probedPieceCount = 64
+	whole := &scaledScan{scaler: o.Scale.newScaler()}
+	if whole.lists, isAccepted = source.MaybeOpenSortedKeys(); !isAccepted || o.IsProbe {
+		return nil, isAccepted && whole.areKeysEven(o.Range, probedPieceCount)
+	}
+	if !whole.areKeysEven(o.Range, 1) {
+		return nil, false
+	}
+	for index, count := 0, source.GetParallelism(); index < count; index++ {
+		scan := &scaledScan{scaler: whole.scaler, ranges: clipRanges(ranges, o.getBoundary(index, count), o.getBoundary(index+1, count))}
+		if len(scan.ranges) == 0 {
+			continue
 		}
-		return o.reportScaledBuckets(scan, head), nil
-	}
-	keys, err := o.listScaledKeys(scan)
-	if err != nil {
-		return nil, err
-	}
-	return o.reportScannedKeys(head, func(visit func([]byte, aggregate.Total)) {
-		for start, end := 0, 0; start < len(keys); start = end {
-			total := aggregate.Total{Valid: true}
-			for ; end < len(keys) && keys[end].key == keys[start].key; end++ {
-				total.Sum.Low += uint64(keys[end].count)
-			}
-			visit([]byte(value.NewIntKey(keys[start].key)), total)
+		if scan.lists, isAccepted = source.MaybeOpenSortedKeys(); !isAccepted {
+			return nil, false
 		}
-	})
+		if scans = append(scans, scan); len(scan.ranges) > 1 {
+			scan.selected = keyhash.NewRangeSet(scan.ranges)
+		}
+	}
+	return scans, true
+}
+
+// clipRanges returns a copy of the parts of the ascending ranges that lie in [start, end).
+func clipRanges(ranges []keyhash.Range, start, end keyhash.Hash) []keyhash.Range {
+	ranges = ranges[sort.Search(len(ranges), func(index int) bool { return ranges[index].End > start }):]
+	clipped := slices.Clone(ranges[:sort.Search(len(ranges), func(index int) bool { return ranges[index].Start >= end })])
+	if start == end || len(clipped) == 0 {
+		return nil
+	}
+	clipped[0].Start, clipped[len(clipped)-1].End = max(clipped[0].Start, start), min(clipped[len(clipped)-1].End, end)
+	return clipped
 }
 
 // countKeysBelow returns the index in list of the first key whose hash is at least hash.
@@ -214,22 +235,45 @@ func (s *scaledScan) sumPrefixes(bitCount uint8, visit func(bucketRun)) {
 	mergeCounts(inputs, visit)
 }
 
-// reportScaledBuckets is reportBuckets without a residual.
-func (o *Operator) reportScaledBuckets(scan *scaledScan, head header) []byte {
+// reportScaledBuckets is reportBuckets without a residual or a limit.
+func (o *Operator) reportScaledBuckets(source SortedSource, scans []*scaledScan, head header) ([]byte, error) {
+	const listBytes = 2 * bucketBlockSize * 16 // Decoded buckets, and their share of the sum.
+	if err := o.Memory.Cover(int64(len(scans)*len(scans[0].lists)) * listBytes); err != nil {
+		return nil, err
+	}
+	reports := make([][]byte, len(scans))
+	source.ForEach(len(scans), func(index int) { reports[index] = scans[index].reportBuckets(o.BucketBits) })
+	pieces, lists, err := openReports(reports)
+	if head.taskEntryCount = pieces.taskEntryCount; err != nil {
+		return nil, err
+	}
+	if len(lists) == 1 {
+		return head.encodeReport(lists[0]), nil
+	}
+	encoder := newBucketEncoder()
+	defer encoder.release()
+	err = mergeBucketLists(lists, 0, encoder.add)
+	return head.encodeReport(encoder.finish()), err
+}
+
+// reportBuckets returns a report without a summary.
+func (s *scaledScan) reportBuckets(bitCount uint8) []byte {
 	// Where the task's keys rarely share a bucket, their sum bounds them as closely as their maximum, and takes two passes less.
 	const minBucketsPerKey = 64
-	if uint64(scan.countAllKeysBelow(keyhash.All.End))*minBucketsPerKey <= 1<<o.BucketBits {
+	var head header
+	if uint64(s.countAllKeysBelow(keyhash.All.End))*minBucketsPerKey <= 1<<bitCount {
 		encoder := newBucketEncoder()
 		defer encoder.release()
-		scan.sumPrefixes(o.BucketBits, func(chunk bucketRun) {
+		s.sumPrefixes(bitCount, func(chunk bucketRun) {
 			encoder.add(chunk)
 			head.taskEntryCount += uint64(chunk.countBuckets())
 		})
 		return head.encodeReport(encoder.finish())
 	}
-	return o.reportBuckets(func(visit func([]Entry)) {
+	maxima := &Operator{Request: Request{BucketBits: bitCount}}
+	return maxima.reportBuckets(func(visit func([]Entry)) {
 		var buffer []Entry
-		scan.sumPrefixes(keyhash.Bits, func(chunk bucketRun) {
+		s.sumPrefixes(keyhash.Bits, func(chunk bucketRun) {
 			buffer = resize(buffer, chunk.countBuckets())
 			entries, excesses := buffer[:len(chunk.prefixes)], chunk.excesses[:len(chunk.prefixes)]
 			for index, prefix := range chunk.prefixes {
@@ -246,15 +290,48 @@ type keyCount struct {
 	count uint32
 }
 
-// listScaledKeys returns the selected entries with positive counts of all lists, in key order.
-func (o *Operator) listScaledKeys(scan *scaledScan) (entries []keyCount, _ error) {
-	for _, list := range scan.lists {
-		for cursor := scan.newCursor(list); cursor.index < cursor.end; {
+// reportScaledKeys is reportKeys without a limit.
+func (o *Operator) reportScaledKeys(source SortedSource, scans []*scaledScan, head header) ([]byte, error) {
+	var mu sync.Mutex
+	entryCount := 0
+	coverEntries := func(count int) error {
+		// An entry is in a buffer that grows, and then in the report.
+		const entryBytes = 2*16 + keyCopyCount*(intKeySize+totalBytes)
+		mu.Lock()
+		defer mu.Unlock()
+		entryCount += count
+		return o.Memory.Cover(int64(entryCount) * entryBytes)
+	}
+	byScan, errs := make([][]keyCount, len(scans)), make([]error, len(scans))
+	source.ForEach(len(scans), func(index int) { byScan[index], errs[index] = scans[index].listKeys(coverEntries) })
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	return o.reportScannedKeys(head, func(visit func([]byte, aggregate.Total)) {
+		for _, entries := range byScan {
+			for start, end := 0, 0; start < len(entries); start = end {
+				total := aggregate.Total{Valid: true}
+				for ; end < len(entries) && entries[end].key == entries[start].key; end++ {
+					total.Sum.Low += uint64(entries[end].count)
+				}
+				visit([]byte(value.NewIntKey(entries[start].key)), total)
+			}
+		}
+	})
+}
+
+// listKeys returns the selected entries with positive counts of all lists, in key order. It calls coverEntries with each growth of their buffer.
+func (s *scaledScan) listKeys(coverEntries func(count int) error) (entries []keyCount, _ error) {
+	coveredCount := 0
+	for _, list := range s.lists {
+		for cursor := s.newCursor(list); cursor.index < cursor.end; {
 			keys, counts := cursor.readBlock()
-			// An entry is in a buffer that grows, and then in the report.
-			const entryBytes = 2*16 + keyCopyCount*(intKeySize+totalBytes)
-			if err := o.Memory.Cover(int64(len(entries)+len(keys)) * entryBytes); err != nil {
-				return nil, err
+			if len(entries)+len(keys) > coveredCount {
+				addedCount := len(keys) + len(entries)/8
+				if err := coverEntries(addedCount); err != nil {
+					return nil, err
+				}
+				coveredCount += addedCount
 			}
 			for index, key := range keys {
 				if counts[index] > 0 {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,12 +63,13 @@ func (k *memoryKeys) ReadBlock(index int) ([]int64, []uint32) {
 // sortedSource divides each count among some lists, so that many of their counts are 0.
 type sortedSource struct {
 	*memorySource
-	lists []SortedKeys
+	lists       []SortedKeys
+	parallelism int
 }
 
 func newSortedSource(random *rand.Rand, source *memorySource) *sortedSource {
 	lists := make([]*memoryKeys, drawElement(random, 1, 2, 7))
-	sorted := &sortedSource{memorySource: source}
+	sorted := &sortedSource{memorySource: source, parallelism: drawElement(random, 1, 3)}
 	for index := range lists {
 		lists[index] = &memoryKeys{blockSize: drawElement(random, 1, 5, 256)}
 		sorted.lists = append(sorted.lists, lists[index])
@@ -85,6 +87,16 @@ func newSortedSource(random *rand.Rand, source *memorySource) *sortedSource {
 }
 
 func (s *sortedSource) MaybeOpenSortedKeys() ([]SortedKeys, bool) { return s.lists, true }
+
+func (s *sortedSource) GetParallelism() int { return s.parallelism }
+
+func (s *sortedSource) ForEach(count int, run func(index int)) {
+	var group sync.WaitGroup
+	for index := range count {
+		group.Go(func() { run(index) })
+	}
+	group.Wait()
+}
 
 // sortedCluster has sortedSources for its first acceptedRoundCount rounds with a Scale. In later ones, its last task declines.
 type sortedCluster struct {
@@ -242,7 +254,7 @@ func TestUnevenKeysAreDeclined(t *testing.T) {
 			keys.keys = append(keys.keys, index+min(index/firstQuarterCount, 1)*5000)
 		}
 		request := Request{Range: keyhash.Range{End: keyhash.All.End / 4}, BucketBits: keyhash.Bits, Scale: KeyScale{Max: 8000}}
-		report, err := (&Operator{Request: request}).Report(&sortedSource{new(memorySource), []SortedKeys{keys}})
+		report, err := (&Operator{Request: request}).Report(&sortedSource{new(memorySource), []SortedKeys{keys}, 1})
 		require.NoError(t, err)
 		head, _, err := openReports([][]byte{report})
 		require.NoError(t, err)

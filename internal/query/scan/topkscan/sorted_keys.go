@@ -36,6 +36,12 @@ func (t *Totals) MaybeOpenSortedKeys() (lists []topk.SortedKeys, isOpen bool) {
 	return lists, true
 }
 
+// GetParallelism implements topk.SortedSource.
+func (t *Totals) GetParallelism() int { return t.parallelism }
+
+// ForEach implements topk.SortedSource.
+func (t *Totals) ForEach(count int, run func(index int)) { t.forEach(count, run) }
+
 // sortedKeys is the dictionary of one part. It reads nothing that the lock of Totals guards.
 type sortedKeys struct {
 	ctx context.Context
