@@ -74,6 +74,7 @@ type Node struct {
 	detector *liveness.Detector
 	ledger   *Ledger
 	distance zoneDistance
+	standby  standbySampler
 	lateness latenessTable
 	// hasSilentZone is the result of the last Root.checkZones.
 	hasSilentZone atomic.Bool

@@ -192,7 +192,7 @@ func (l *Ledger) TakeUnreportedBytes(account Account) uint64 {
 func (n *Node) reportBytes(ctx context.Context, session *Session, round *envelope, isLeaf bool, stats *Stats) {
 	origin, _ := ctx.Value(originKey{}).(Origin)
 	record := n.ledger.getRecord(origin.Account)
-	stats.DiskBytes += uint64(session.access.TakeDiskBytes())
+	stats.DiskBytes += uint64(session.accesses.takeDiskBytes())
 	stats.MaxNodeBytes = max(stats.MaxNodeBytes, record.meter.GetTotalBytes()+session.servedBytes.Load())
 	if isLeaf {
 		return

@@ -46,7 +46,8 @@ func (n *Node) runTask(ctx context.Context, session *Session, job *cpu.Job, requ
 	// A task may wait for a scan that another request is running, and holds the memory of its own request meanwhile.
 	reservation := memory.GetReservation(ctx)
 	reservation.MarkRunning(reservation.GetBytes())
-	err := job.Run(pagecache.WithAccess(ctx, session.access), func(ctx context.Context) (err error) {
+	access := n.standby.selectAccess(&session.accesses, request.isDuplicate || request.query.IsBackground)
+	err := job.Run(pagecache.WithAccess(ctx, access), func(ctx context.Context) (err error) {
 		rangesByPiece := request.list.tasks[0].listRanges()
 		if divided, isDivided := operator.(PieceOperator); isDivided {
 			result.partial, result.coverage.recordCount, err = divided.RunPieces(ctx, session, rangesByPiece)

@@ -19,9 +19,8 @@ type Session struct {
 	id  queryID
 	job *cpu.Job
 	// memory stays empty. All reservations of the query on this node are its siblings, so that it never waits for its own memory in vain.
-	memory *memory.Reservation
-	// access stands for the query in the page cache, and counts its reads from the disk.
-	access *pagecache.Access
+	memory   *memory.Reservation
+	accesses sessionAccesses
 	// stopwatch is nil unless the query is profiled.
 	stopwatch *stopwatch.Stopwatch
 	// servedBytes counts the requests that the node served, and their replies.
@@ -44,7 +43,8 @@ type Session struct {
 }
 
 func newSession(id queryID, config *Config) *Session {
-	session := &Session{id: id, job: config.Cores.NewJob(), memory: newQueryReservation(config.Memory), access: pagecache.NewAccess()}
+	session := &Session{id: id, job: config.Cores.NewJob(), memory: newQueryReservation(config.Memory)}
+	session.accesses.regular, session.accesses.standby = pagecache.NewAccess(), pagecache.NewAccess()
 	if id.IsBackground {
 		session.job = config.Cores.NewBackgroundJob()
 	} else if session.job != nil {
@@ -52,7 +52,8 @@ func newSession(id queryID, config *Config) *Session {
 	}
 	if id.IsProfiled {
 		session.stopwatch = new(stopwatch.Stopwatch)
-		if session.access.Stopwatch = session.stopwatch; session.job != nil {
+		session.accesses.regular.Stopwatch, session.accesses.standby.Stopwatch = session.stopwatch, session.stopwatch
+		if session.job != nil {
 			session.job.Stopwatch = session.stopwatch
 		}
 	}

@@ -188,7 +188,7 @@ func (w *twoCopyWorker) bindQuery(query workload.Query) *plan.Query {
 func (w *twoCopyWorker) runQuery(query workload.Query, copyIndex int, phase string) queryCost {
 	bound := w.bindQuery(query)
 	q := &copyQuery{
-		root: w.node.StartQuery(w.directory, collective.Health{}, time.Time{}), parts: w.copies[copyIndex:][:1],
+		root: w.node.StartQuery(w.directory, collective.Health{IsBackground: copyIndex == 1}, time.Time{}), parts: w.copies[copyIndex:][:1],
 		scope: operation.Scope{Filter: bound.Filter}, absentSeed: xxh3.HashString(fmt.Sprint(query.Filter.Conditions, query.Aggregates)),
 	}
 	defer q.root.Close()

@@ -14,6 +14,8 @@ import (
 type Access struct {
 	// Stopwatch, if set before use, measures the reads.
 	Stopwatch *stopwatch.Stopwatch
+	// ReuseWeight, if set before use, is the number of queries for which a use of a cached entry counts. 0 means 1.
+	ReuseWeight int32
 
 	id        uint32
 	diskBytes atomic.Int64
@@ -41,6 +43,13 @@ func (a *Access) getID() uint32 {
 		return anonymousID
 	}
 	return a.id
+}
+
+func (a *Access) getReuseWeight() int32 {
+	if a == nil {
+		return 1
+	}
+	return max(a.ReuseWeight, 1)
 }
 
 func (a *Access) isBypassing() bool { return a.getID() == bypassID }

@@ -118,3 +118,18 @@ func TestLargeCacheProtectsNearlyAllOfItsCapacity(t *testing.T) {
 	countMisses(make([]Slot[int], 5*capacityMiB))
 	require.Zero(t, countMisses(reused))
 }
+
+func TestWeightedReuseOutlastsPlainReuse(t *testing.T) {
+	cache := New(100 * testCostBytes)
+	owner, weighted, plain := cache.NewOwner(), make([]Slot[int], 50), make([]Slot[int], 50)
+	for range 2 {
+		access := NewAccess()
+		access.ReuseWeight = 5
+		loadIndexes(t, owner, access, weighted)
+	}
+	for range 3 {
+		loadIndexes(t, owner, NewAccess(), plain)
+	}
+	cache.SetCapacity(60 * testCostBytes)
+	require.Zero(t, loadIndexes(t, owner, NewAccess(), weighted))
+}

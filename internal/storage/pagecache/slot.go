@@ -41,7 +41,7 @@ func (s *Slot[T]) Find(access *Access) (value T, isCached bool) {
 	// A hot entry is only read, so that its cache line stays shared between the cores.
 	if id := access.getID(); id != bypassID && found.reuseCount.Load() < maxReuseCount && found.lastAccessID.Load() != id {
 		found.lastAccessID.Store(id)
-		found.reuseCount.Add(1)
+		found.reuseCount.Add(access.getReuseWeight())
 	}
 	return found.value, true
 }
