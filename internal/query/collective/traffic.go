@@ -39,11 +39,14 @@ type Traffic struct {
 	CollectionBytes uint64 `cbor:"4,keyasint,omitempty"`
 	// SilentCount counts the workers that did not answer.
 	SilentCount int `cbor:"5,keyasint,omitempty"`
+	// TimedOutWorkers lists those of them that this node has asked itself, and that have used all of the timeout.
+	TimedOutWorkers []snapshot.WorkerID `cbor:"-"`
 }
 
 func (t *Traffic) add(other *Traffic) {
 	t.UnreportedBytes += other.UnreportedBytes
 	t.SilentCount += other.SilentCount
+	t.TimedOutWorkers = append(t.TimedOutWorkers, other.TimedOutWorkers...)
 	t.CollectionBytes += other.CollectionBytes
 	for _, entry := range other.Called {
 		t.Called.addBytes(entry.Caller, entry.Bytes)
@@ -112,6 +115,8 @@ func collectGroup(ctx context.Context, transport rpc.Transport, group *TrafficRe
 	switch traffic, err := collectTraffic.Call(callContext, transport, group.Peers[0], request); {
 	case err == nil:
 		return traffic
+	case len(group.Workers) == 1 && callContext.Err() != nil:
+		return &Traffic{SilentCount: 1, TimedOutWorkers: group.Workers}
 	case len(group.Workers) == 1:
 		return &Traffic{SilentCount: 1}
 	}

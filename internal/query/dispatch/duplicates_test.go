@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,5 +73,34 @@ func TestOvertakenWorkerCostsNoCollectionAndStopsDriving(t *testing.T) {
 		require.Positive(t, runQueries(), "the worker keeps its tasks")
 		require.Zero(t, drivenCount.Load())
 		require.Zero(t, collectionCount.Load())
+	})
+}
+
+func TestSilentAggregatorIsAskedForItsBytesOnce(t *testing.T) {
+	const workerCount, methodServe, methodCollectTraffic = 25, 96, 102
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newClusterWithDuplicates(t, workerCount, collective.LateDuplicates, 10e9)
+		var names sync.Map
+		var sentBytes, requestCount atomic.Uint64
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			driverName, _ := names.LoadOrStore("driver", message.To)
+			if message.Method == methodServe && !message.IsReply && message.From != driverName {
+				names.LoadOrStore("aggregator", message.From)
+			}
+			aggregatorName, _ := names.Load("aggregator")
+			if message.Method == methodCollectTraffic && message.To == aggregatorName {
+				requestCount.Add(1)
+			}
+			if message.IsReply && message.From == aggregatorName {
+				return simnet.Verdict{Delay: time.Minute}
+			}
+			sentBytes.Add(uint64(simnet.FrameBytes + len(message.Payload)))
+			return simnet.Verdict{}
+		})
+		stats := c.requireExact(modeQuery).Stats
+		require.EqualValues(t, 1, requestCount.Load())
+		// The filter sees neither cancellations nor the texts of errors.
+		require.GreaterOrEqual(t, stats.NetworkBytes, sentBytes.Load())
+		require.InEpsilon(t, sentBytes.Load(), stats.NetworkBytes, 0.01)
 	})
 }

@@ -69,8 +69,12 @@ func (t *workerTraffic) recordCall(copiedBytes uint64, reply *driver.Reply) {
 func (q *query) finishCounting(ctx context.Context) uint64 {
 	waitContext, cancel := context.WithTimeout(ctx, q.getCollectionTimeout())
 	defer cancel()
-	workerBytes := q.countWorkerBytes(rpc.WithMeter(ctx, &q.meter))
+	// The collection cancels a call only after its timeout, so q.meter must not wait for that answer again.
+	var collectionMeter rpc.Meter
+	workerBytes := q.countWorkerBytes(rpc.WithMeter(ctx, &collectionMeter))
 	q.meter.WaitForLateAnswers(waitContext)
+	q.meter.Sent.Add(collectionMeter.Sent.Load())
+	q.meter.Received.Add(collectionMeter.Received.Load())
 	return workerBytes
 }
 
@@ -85,12 +89,18 @@ func (q *query) countWorkerBytes(ctx context.Context) uint64 {
 		return reportedBytes
 	}
 	traffic := q.maybeCollectFromCallers(ctx)
-	if traffic == nil {
-		traffic = q.collectTraffic(ctx, q.getCollectionTimeout())
+	switch {
+	case traffic != nil && traffic.SilentCount == 0:
+	case traffic != nil && len(traffic.TimedOutWorkers) == 1:
+		// The other ends of its calls have counted them, so a second wait for a paused or slow aggregator would add nothing.
+		traffic = q.collectTraffic(ctx, q.getCollectionTimeout(), traffic.TimedOutWorkers)
+		traffic.SilentCount++
+	default:
+		traffic = q.collectTraffic(ctx, q.getCollectionTimeout(), nil)
 	}
 	if traffic.SilentCount > 1 {
 		q.checkZones(ctx)
-		traffic = q.collectTraffic(ctx, q.getCollectionTimeout()+retryCollectionTimeout)
+		traffic = q.collectTraffic(ctx, q.getCollectionTimeout()+retryCollectionTimeout, nil)
 	}
 	byteCount := reportedBytes + traffic.UnreportedBytes
 	if hasLostReports {
@@ -100,7 +110,7 @@ func (q *query) countWorkerBytes(ctx context.Context) uint64 {
 }
 
 // maybeCollectFromCallers spares a query whose hedge has overtaken an aggregator a round on all workers.
-// It returns nil if the callers are unknown, are most of the workers, or do not all answer within half the usual timeout.
+// It returns nil if the callers are unknown or are most of the workers. The result is complete only if all answer, within half the usual timeout.
 func (q *query) maybeCollectFromCallers(ctx context.Context) *collective.Traffic {
 	workers := q.getRoster().Workers
 	if len(q.traffic.callers) == 0 || 2*len(q.traffic.callers) > len(workers) {
@@ -114,16 +124,14 @@ func (q *query) maybeCollectFromCallers(ctx context.Context) *collective.Traffic
 		}
 		request.Workers, request.Peers = append(request.Workers, worker), append(request.Peers, workers[worker].Peer)
 	}
-	if traffic := collective.CollectCallerTraffic(ctx, q.config.Transport, request, q.stats.Elapsed); traffic.SilentCount == 0 {
-		return traffic
-	}
-	return nil
+	return collective.CollectCallerTraffic(ctx, q.config.Transport, request, q.stats.Elapsed)
 }
 
-func (q *query) collectTraffic(ctx context.Context, timeout time.Duration) *collective.Traffic {
+func (q *query) collectTraffic(ctx context.Context, timeout time.Duration, skipped []snapshot.WorkerID) *collective.Traffic {
 	request := collective.TrafficRequest{Account: q.traffic.account, Timeout: timeout}
 	for index, worker := range q.getRoster().Workers {
-		if id := snapshot.WorkerID(index); !worker.Down && (q.traffic.hasLostReports.Load() || q.traffic.unreportedWorkers[id]) {
+		id := snapshot.WorkerID(index)
+		if !worker.Down && !slices.Contains(skipped, id) && (q.traffic.hasLostReports.Load() || q.traffic.unreportedWorkers[id]) {
 			request.Workers, request.Peers = append(request.Workers, id), append(request.Peers, worker.Peer)
 		}
 	}
