@@ -351,13 +351,13 @@ run_distant_zones() {
   go test ./test/zones -run '^$' -bench . -benchtime 1x -count "${REPEATS:-3}" -timeout 0 "${extra_flags[@]}" | tee "$results/distant-zones.txt"
 }
 
-# One worker's store runs within the benchmark's process. The second copy gets the warm-ups' share of the mix, and then half of it.
+# One worker's store runs within the benchmark's process. The second copy gets the warm-ups' share of the mix, that of duplicate tasks, and all of it.
 run_second_copy() {
   workers=2 records=${RECORDS:-100000000}
   SHARDSTAT_DAY_FILE_RECORDS=0 open_dataset --workload cdn "${unlimited[@]}"
-  for share in 0.03 0.5; do
+  for share in 0.03 0.2 1; do
     go test ./internal/query/topk -run '^$' -bench SecondCopy -benchtime 1x -timeout 1h -extent-directory "$(realpath "$data_directory")/w0/extents" \
-      -dataset-seed "$seed" -query-seed "$seed" -second-share "$share" | tee "$results/second-copy-$share.txt"
+      -dataset-seed "$seed" -query-seed "$seed" -warmup-queries 700 -second-share "$share" | tee "$results/second-copy-$share.txt"
   done
 }
 
