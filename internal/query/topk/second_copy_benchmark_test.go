@@ -209,7 +209,7 @@ func (w *twoCopyWorker) runQuery(query workload.Query, copyIndex int, phase stri
 // waitForPrefetches stands for the idle time between queries.
 func (w *twoCopyWorker) waitForPrefetches() {
 	startTime := readCPUTime()
-	for w.store.GetStats().PendingPrefetchCount > 0 {
+	for stats := w.store.GetStats(); stats.PendingPrefetchCount+stats.PendingPreloadCount > 0; stats = w.store.GetStats() {
 		time.Sleep(time.Millisecond)
 	}
 	w.prefetchTime += readCPUTime() - startTime

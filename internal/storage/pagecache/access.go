@@ -38,7 +38,8 @@ func NewAccess() *Access { return &Access{id: max(firstQueryID, firstQueryID+acc
 // It uses cached values, but neither adds any nor makes them stay longer.
 func NewBypassAccess() *Access { return &Access{id: bypassID} }
 
-func (a *Access) getID() uint32 {
+// GetID returns a number that tells the queries apart.
+func (a *Access) GetID() uint32 {
 	if a == nil {
 		return anonymousID
 	}
@@ -52,7 +53,8 @@ func (a *Access) getReuseWeight() int32 {
 	return max(a.ReuseWeight, 1)
 }
 
-func (a *Access) isBypassing() bool { return a.getID() == bypassID }
+// IsBypassing reports whether a is a result of NewBypassAccess.
+func (a *Access) IsBypassing() bool { return a.GetID() == bypassID }
 
 // RecordRead calls read, which waits for a file and returns the number of bytes that it has delivered. It records those and the time.
 func (a *Access) RecordRead(read func() (byteCount int)) {

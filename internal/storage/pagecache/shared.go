@@ -9,7 +9,7 @@ type sharedSlot[T any] struct {
 // LoadShared returns the only value of type T in the cache of owner, and calls create if that is not cached. It returns false if owner
 // is nil, or if costBytes exceeds the capacity divided by minCapacityRatio, so that the value would displace too much.
 func LoadShared[T any](owner *Owner, access *Access, costBytes, minCapacityRatio int, create func() T) (value T, isLoaded bool) {
-	if owner == nil || access.isBypassing() {
+	if owner == nil || access.IsBypassing() {
 		return value, false
 	}
 	cache, key := owner.cache, (*T)(nil)

@@ -39,7 +39,7 @@ func (s *Slot[T]) Find(access *Access) (value T, isCached bool) {
 		return value, false
 	}
 	// A hot entry is only read, so that its cache line stays shared between the cores.
-	if id := access.getID(); id != bypassID && found.reuseCount.Load() < maxReuseCount && found.lastAccessID.Load() != id {
+	if id := access.GetID(); id != bypassID && found.reuseCount.Load() < maxReuseCount && found.lastAccessID.Load() != id {
 		found.lastAccessID.Store(id)
 		found.reuseCount.Add(access.getReuseWeight())
 	}
@@ -49,7 +49,7 @@ func (s *Slot[T]) Find(access *Access) (value T, isCached bool) {
 // WasLastUsedBy reports whether the value is cached, and no other query has counted as its user since access. It is no use itself.
 func (s *Slot[T]) WasLastUsedBy(access *Access) bool {
 	found := s.content.Load()
-	return found != nil && access.getID() >= firstQueryID && found.lastAccessID.Load() == access.getID()
+	return found != nil && access.GetID() >= firstQueryID && found.lastAccessID.Load() == access.GetID()
 }
 
 // Load returns the value, and calls load if it is not cached. load also returns the heap
@@ -59,7 +59,7 @@ func (s *Slot[T]) Load(owner *Owner, access *Access, load func() (value T, costB
 	if value, isCached := s.Find(access); isCached {
 		return value, nil
 	}
-	if owner != nil && !access.isBypassing() {
+	if owner != nil && !access.IsBypassing() {
 		return s.loadOnce(owner, access, load)
 	}
 	value, costBytes, err := load()
@@ -105,11 +105,11 @@ func (s *Slot[T]) loadOnce(owner *Owner, access *Access, load func() (T, int, er
 
 // Put fills an empty slot, unless access bypasses the cache. It is for values that are loaded in bulk.
 func (s *Slot[T]) Put(owner *Owner, access *Access, value T, costBytes int) {
-	if access.isBypassing() {
+	if access.IsBypassing() {
 		return
 	}
 	filled := &content[T]{value: value}
-	filled.lastAccessID.Store(access.getID())
+	filled.lastAccessID.Store(access.GetID())
 	if owner == nil {
 		s.content.CompareAndSwap(nil, filled)
 		return

@@ -103,13 +103,14 @@ func (b *Batch) listMissing(access *pagecache.Access) ([]blockRequest, error) {
 	start := len(b.requests)
 	for ; b.listedCount < len(b.entries); b.listedCount++ {
 		entry := &b.entries[b.listedCount]
-		pages, err := entry.section.loadPages(access)
+		table, err := entry.section.loadPages(access)
 		if err != nil {
 			return nil, err
 		}
 		var isCached bool
-		entry.page = &pages[entry.pageIndex]
-		if entry.data, isCached = entry.section.reader.findPage(access, entry.page); !isCached {
+		entry.page = &table.pages[entry.pageIndex]
+		if entry.data, isCached = entry.section.findPage(access, table, entry.pageIndex); !isCached {
+			table.recordMiss(access)
 			b.requests = append(b.requests, entry.page.newRequest(entry.section.reader, b.listedCount))
 		}
 	}

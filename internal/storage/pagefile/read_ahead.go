@@ -8,11 +8,11 @@ const minSequentialPages, readAheadFactor, maxReadAheadPages = 3, 2, 128
 
 // maybeReadAhead lets any loop over the pages of a section read them together, without a prefetch of its own.
 // A failure is left to the read of the page that it concerns.
-func (s *Section) maybeReadAhead(access *pagecache.Access, pages []page, pageIndex int) {
-	if _, isCached := s.reader.findPage(access, &pages[pageIndex]); isCached {
+func (s *Section) maybeReadAhead(access *pagecache.Access, table *pageTable, pageIndex int) {
+	if _, isCached := s.findPage(access, table, pageIndex); isCached {
 		return
 	}
-	usedCount := 0
+	pages, usedCount := table.pages, 0
 	for ; usedCount < min(pageIndex, maxReadAheadPages/readAheadFactor); usedCount++ {
 		if earlier := &pages[pageIndex-usedCount-1]; !earlier.data.WasLastUsedBy(access) && !earlier.decoded.WasLastUsedBy(access) {
 			break

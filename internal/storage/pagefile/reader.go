@@ -136,7 +136,7 @@ func (r *Reader) checkBlock(block blockReference, padded []byte) error {
 // readBlock returns the verified bytes of block, past the cache.
 func (r *Reader) readBlock(access *pagecache.Access, block blockReference) ([]byte, error) {
 	if r.data != nil {
-		return r.getHeapBlock(block), nil
+		return block.sliceFrom(r.data), nil
 	}
 	padded := allocateAligned(block.getPaddedSize())
 	if err := r.readAt(access, padded, block.offset); err != nil {
@@ -148,8 +148,9 @@ func (r *Reader) readBlock(access *pagecache.Access, block blockReference) ([]by
 	return padded[:block.size], nil
 }
 
-func (r *Reader) getHeapBlock(block blockReference) []byte {
-	return r.data[block.offset:][:block.size:block.getPaddedSize()]
+// sliceFrom returns the bytes of the block in data, to which its offset refers.
+func (r blockReference) sliceFrom(data []byte) []byte {
+	return data[r.offset:][:r.size:r.getPaddedSize()]
 }
 
 // allocateAligned returns size bytes that start at a multiple of 8. Their capacity

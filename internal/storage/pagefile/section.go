@@ -16,7 +16,16 @@ type Section struct {
 	directoryEntry
 	// pages is loaded at the first read, and evicted like a page, because a worker
 	// has thousands of files of which queries use a few columns.
-	pages pagecache.Slot[[]page]
+	pages pagecache.Slot[*pageTable]
+}
+
+// pageTable has the cache slots of a section.
+type pageTable struct {
+	pages     []page
+	preloaded pagecache.Slot[*preloadedPages]
+	// missCount and wasPreloaded are those of Usage.
+	missCount    atomic.Uint32
+	wasPreloaded atomic.Bool
 }
 
 type page struct {
@@ -47,21 +56,21 @@ func (s *Section) CountBytes() int {
 	return s.byteCount
 }
 
-func (s *Section) loadPages(access *pagecache.Access) ([]page, error) {
+func (s *Section) loadPages(access *pagecache.Access) (*pageTable, error) {
 	if s == nil {
-		return nil, nil
+		return new(pageTable), nil
 	}
-	if pages, isCached := s.pages.Find(access); isCached {
-		return pages, nil
+	if table, isCached := s.pages.Find(access); isCached {
+		return table, nil
 	}
 	// Even a reader that bypasses the cache keeps the page index, or it would read it again for each page.
-	return s.pages.Load(s.reader.config.Owner, nil, func() ([]page, int, error) {
+	return s.pages.Load(s.reader.config.Owner, nil, func() (*pageTable, int, error) {
 		blocks, err := s.readPageIndex(access)
 		pages := make([]page, len(blocks))
 		for index, block := range blocks {
 			pages[index].blockReference = block
 		}
-		return pages, len(pages) * int(unsafe.Sizeof(page{})), err
+		return &pageTable{pages: pages}, int(unsafe.Sizeof(pageTable{})) + len(pages)*int(unsafe.Sizeof(page{})), err
 	})
 }
 
@@ -79,49 +88,69 @@ func (s *Section) readPageIndex(access *pagecache.Access) ([]blockReference, err
 
 // ReadPage returns one page.
 func (s *Section) ReadPage(access *pagecache.Access, pageIndex int) ([]byte, error) {
-	pages, err := s.loadPages(access)
+	table, err := s.loadPages(access)
 	if err != nil {
 		return nil, err
 	}
-	p := &pages[pageIndex]
-	if data, isCached := s.reader.findPage(access, p); isCached {
+	p := &table.pages[pageIndex]
+	if data, isCached := s.findPage(access, table, pageIndex); isCached {
 		return data, nil
 	}
-	s.maybeReadAhead(access, pages, pageIndex)
+	s.maybeReadAhead(access, table, pageIndex)
 	return p.data.Load(s.reader.config.Owner, access, func() ([]byte, int, error) {
-		data, err := s.reader.readBlock(access, p.blockReference)
+		data, err := s.readMissedPage(access, table, pageIndex)
 		return data, cap(data), err
 	})
 }
 
 // IsPageCached reports whether ReadPage would read nothing from the disk.
 func (s *Section) IsPageCached(access *pagecache.Access, pageIndex int) bool {
-	pages, isCached := s.pages.Find(access)
+	table, isCached := s.pages.Find(access)
 	if isCached {
-		_, isCached = pages[pageIndex].data.Find(access)
+		_, isCached = s.findPage(access, table, pageIndex)
 	}
 	return isCached || s.reader.data != nil
 }
 
 // IsAnyFormCached reports whether ReadDecoded would read nothing from the disk.
 func (s *Section) IsAnyFormCached(access *pagecache.Access, pageIndex int) bool {
-	pages, isCached := s.pages.Find(access)
+	table, isCached := s.pages.Find(access)
 	if isCached {
-		_, isCached = pages[pageIndex].decoded.Find(access)
+		_, isCached = table.pages[pageIndex].decoded.Find(access)
 	}
 	return isCached || s.IsPageCached(access, pageIndex)
 }
 
-func (r *Reader) findPage(access *pagecache.Access, p *page) (data []byte, isCached bool) {
-	if r.data != nil {
-		return r.getHeapBlock(p.blockReference), true
+// findPage prefers a preloaded page, so that its separate copy is evicted.
+func (s *Section) findPage(access *pagecache.Access, table *pageTable, pageIndex int) (data []byte, isCached bool) {
+	if s.reader.data != nil {
+		return table.pages[pageIndex].sliceFrom(s.reader.data), true
 	}
-	return p.data.Find(access)
+	if data, isCached = table.findPreloadedPage(access, pageIndex); isCached {
+		return data, true
+	}
+	return table.pages[pageIndex].data.Find(access)
+}
+
+func (s *Section) readMissedPage(access *pagecache.Access, table *pageTable, pageIndex int) ([]byte, error) {
+	table.recordMiss(access)
+	return s.reader.readBlock(access, table.pages[pageIndex].blockReference)
+}
+
+// readUndecodedPage returns bytes that keep no other page alive, since a decoded form may refer to them.
+func (s *Section) readUndecodedPage(access *pagecache.Access, table *pageTable, pageIndex int) ([]byte, error) {
+	if data, isCached := table.findPreloadedPage(access, pageIndex); isCached {
+		return cloneAligned(data), nil
+	}
+	if data, isCached := s.findPage(access, table, pageIndex); isCached {
+		return data, nil
+	}
+	return s.readMissedPage(access, table, pageIndex)
 }
 
 // ReadPages is Batch.Read for the pages of one section.
 func (s *Section) ReadPages(access *pagecache.Access, pageIndexes []int) ([][]byte, error) {
-	pages, err := s.loadPages(access)
+	table, err := s.loadPages(access)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +160,7 @@ func (s *Section) ReadPages(access *pagecache.Access, pageIndexes []int) ([][]by
 	contents := make([][]byte, len(pageIndexes))
 	for position, pageIndex := range pageIndexes {
 		var isCached bool
-		if contents[position], isCached = s.reader.findPage(access, &pages[pageIndex]); !isCached {
+		if contents[position], isCached = s.findPage(access, table, pageIndex); !isCached {
 			missing.Add(s, pageIndex)
 			missingPositions = append(missingPositions, position)
 		}
@@ -147,13 +176,13 @@ func (s *Section) ReadPages(access *pagecache.Access, pageIndexes []int) ([][]by
 
 // PrefetchUndecoded is ReadPages for the pages whose decoded form is not cached, so that ReadDecoded need not read them one by one.
 func (s *Section) PrefetchUndecoded(access *pagecache.Access, pageIndexes []int) error {
-	pages, err := s.loadPages(access)
+	table, err := s.loadPages(access)
 	if err != nil {
 		return err
 	}
 	var missing []int
 	for _, pageIndex := range pageIndexes {
-		if _, isCached := pages[pageIndex].decoded.Find(access); !isCached {
+		if _, isCached := table.pages[pageIndex].decoded.Find(access); !isCached {
 			missing = append(missing, pageIndex)
 		}
 	}
@@ -205,13 +234,13 @@ func (s *Section) ScanPages(access *pagecache.Access, visit func(page []byte)) e
 // StreamPages passes the ascending pageIndexes to visit, past the cache, while the disk reads the following ones.
 // The bytes are valid only during the call. An error of visit ends the stream.
 func (s *Section) StreamPages(access *pagecache.Access, pageIndexes []int, visit func(pageIndex int, page []byte) error) error {
-	pages, err := s.loadPages(access)
+	table, err := s.loadPages(access)
 	if err != nil {
 		return err
 	}
 	requests := make([]blockRequest, len(pageIndexes))
 	for position, pageIndex := range pageIndexes {
-		requests[position] = pages[pageIndex].newRequest(s.reader, pageIndex)
+		requests[position] = table.pages[pageIndex].newRequest(s.reader, pageIndex)
 	}
 	return readAndCopy(access, requests, visit)
 }
@@ -219,21 +248,22 @@ func (s *Section) StreamPages(access *pagecache.Access, pageIndexes []int, visit
 // ReadDecoded returns the decoded form of a page, and caches that instead of its bytes. decode
 // also returns the heap bytes that its result keeps alive. A page has only one decoded form.
 func ReadDecoded[T any](s *Section, access *pagecache.Access, pageIndex int, decode func(data []byte) (T, int, error)) (decoded T, err error) {
-	pages, err := s.loadPages(access)
+	table, err := s.loadPages(access)
 	if err != nil {
 		return decoded, err
 	}
-	p := &pages[pageIndex]
+	if s.pageCount > 1 {
+		table.preloaded.Find(access) // The use of a decoded page keeps the other pages cached.
+	}
+	p := &table.pages[pageIndex]
 	if value, isCached := p.decoded.Find(access); isCached {
 		return value.(T), nil
 	}
-	s.maybeReadAhead(access, pages, pageIndex)
+	s.maybeReadAhead(access, table, pageIndex)
 	value, err := p.decoded.Load(s.reader.config.Owner, access, func() (_ any, costBytes int, err error) {
-		data, isCached := s.reader.findPage(access, p)
-		if !isCached {
-			if data, err = s.reader.readBlock(access, p.blockReference); err != nil {
-				return nil, 0, err
-			}
+		data, err := s.readUndecodedPage(access, table, pageIndex)
+		if err != nil {
+			return nil, 0, err
 		}
 		return decode(data)
 	})

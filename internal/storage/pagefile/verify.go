@@ -50,7 +50,7 @@ func (r *Reader) verifyHeapIndex(section *Section) error {
 	if r.data == nil || section.pageCount == 1 {
 		return nil
 	}
-	return r.checkBlock(section.root, r.getHeapBlock(section.root))
+	return r.checkBlock(section.root, section.root.sliceFrom(r.data))
 }
 
 func (r *Reader) checkBytes(offset int64, expected []byte) error {

@@ -52,6 +52,7 @@ func (s *Store) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segm
 		release()
 		return segment.Lease{}, err
 	}
+	s.maybeRequestPreload(pagecache.GetAccess(ctx))
 	return segment.Lease{Slices: acquired, Release: release, PrefetchKeys: s.requestKeyPrefetch}, nil
 }
 

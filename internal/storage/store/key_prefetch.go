@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
@@ -23,13 +24,17 @@ const (
 	prefetchTimeMargin = int64(2 * time.Hour / time.Microsecond)
 )
 
-// requestKeyPrefetch never blocks. It drops request if too many are waiting.
 func (s *Store) requestKeyPrefetch(request segment.KeyPrefetch) {
-	s.counters.pendingPrefetchCount.Add(1)
+	maybeEnqueue(s.keyPrefetches, request, &s.counters.pendingPrefetchCount)
+}
+
+// maybeEnqueue never blocks. It drops request if queue is full, and otherwise increments pendingCount.
+func maybeEnqueue[T any](queue chan<- T, request T, pendingCount *atomic.Int64) {
+	pendingCount.Add(1)
 	select {
-	case s.keyPrefetches <- request:
+	case queue <- request:
 	default:
-		s.counters.pendingPrefetchCount.Add(-1)
+		pendingCount.Add(-1)
 	}
 }
 
@@ -61,21 +66,27 @@ func (s *Store) prefetchKeys(ctx context.Context, request segment.KeyPrefetch) t
 }
 
 // listPrefetchedParts returns the newest segment files of period. It does not retain them.
-func (s *Store) listPrefetchedParts(period segment.KeyPeriod) (parts []*part) {
+func (s *Store) listPrefetchedParts(period segment.KeyPeriod) []*part {
+	return s.listNewestParts(func(own segment.KeyPeriod) bool {
+		isInPeriod := period.MinTime-prefetchTimeMargin <= own.MaxTime && own.MaxTime <= period.MaxTime+prefetchTimeMargin
+		return isInPeriod && own.KeyColumn == period.KeyColumn
+	})
+}
+
+// listNewestParts returns up to Policy.MaxPrefetchedSegments selected segment files, the newest first. It does not retain them.
+func (s *Store) listNewestParts(isSelected func(segment.KeyPeriod) bool) (parts []*part) {
 	for _, r := range s.listReplicas() {
-		parts = r.appendPeriodParts(parts, period)
+		parts = r.appendSelectedParts(parts, isSelected)
 	}
 	slices.SortStableFunc(parts, func(a, b *part) int { return cmp.Compare(b.keyPeriod.MaxTime, a.keyPeriod.MaxTime) })
 	return parts[:min(len(parts), s.config.Policy.MaxPrefetchedSegments)]
 }
 
-func (r *replica) appendPeriodParts(parts []*part, period segment.KeyPeriod) []*part {
+func (r *replica) appendSelectedParts(parts []*part, isSelected func(segment.KeyPeriod) bool) []*part {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.parts {
-		newestTime := p.keyPeriod.MaxTime
-		isInPeriod := period.MinTime-prefetchTimeMargin <= newestTime && newestTime <= period.MaxTime+prefetchTimeMargin
-		if isInPeriod && p.keyPeriod.KeyColumn == period.KeyColumn && p.isDurable() && !p.isDamaged.Load() {
+		if isSelected(p.keyPeriod) && p.isDurable() && !p.isDamaged.Load() {
 			parts = append(parts, p)
 		}
 	}

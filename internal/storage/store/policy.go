@@ -42,7 +42,8 @@ type Policy struct {
 	// DayFileDelay is the time after Open in which no day file is built. A restart seals every extent,
 	// and workers that share a machine would otherwise take its cores from those that are still starting.
 	DayFileDelay time.Duration
-	// MaxPrefetchedSegments limits the segments in which the new keys of a ranking are looked up in the background. 0 disables that.
+	// MaxPrefetchedSegments limits the segments in which the new keys of a ranking are looked up in the background,
+	// and those whose sections are preloaded. 0 disables both.
 	MaxPrefetchedSegments int
 
 	// maxMergeMemory bounds the memory of a merge to the disk, and maxHeapMergeMemory that of a merge to the heap.

@@ -10,8 +10,8 @@ import (
 // counters holds the totals of Stats.
 type counters struct {
 	logBytes, segmentBytes, fetchedBytes, scrubbedBytes, repairProgressBytes, damageCount, throttledNanoseconds atomic.Int64
-	// pendingPrefetchCount is no total, but the current Stats.PendingPrefetchCount.
-	pendingPrefetchCount atomic.Int64
+	// These are no totals, but the current Stats.PendingPrefetchCount and Stats.PendingPreloadCount.
+	pendingPrefetchCount, pendingPreloadCount atomic.Int64
 }
 
 // Stats summarizes a Store.
@@ -30,6 +30,8 @@ type Stats struct {
 	PendingCompactionCount int
 	// PendingPrefetchCount is the number of requests for a segment.KeyPrefetch that are waiting or running.
 	PendingPrefetchCount int64
+	// PendingPreloadCount is that of the passes that preload sections.
+	PendingPreloadCount int64
 	// QuarantinedBytes is the size of the files of the copies in the quarantine.
 	QuarantinedBytes int64
 	// BacklogBytes is the decoded size of the batches that are not indexed yet.
@@ -57,7 +59,7 @@ func (s *Store) GetStats() Stats {
 		WrittenLogBytes: s.counters.logBytes.Load(), WrittenSegmentBytes: s.counters.segmentBytes.Load(),
 		ScrubbedBytes: s.counters.scrubbedBytes.Load(), DamageCount: s.counters.damageCount.Load(), RepairProgressBytes: s.counters.repairProgressBytes.Load(),
 		FetchedBytes: s.counters.fetchedBytes.Load(), ThrottledSeconds: float64(s.counters.throttledNanoseconds.Load()) / 1e9,
-		PendingPrefetchCount: s.counters.pendingPrefetchCount.Load(),
+		PendingPrefetchCount: s.counters.pendingPrefetchCount.Load(), PendingPreloadCount: s.counters.pendingPreloadCount.Load(),
 	}
 	for _, r := range s.listReplicas() {
 		panics.RunLocked(&r.mu, func() {

@@ -47,7 +47,8 @@ type Store struct {
 	// wakeups tells the compactor that a replica has changed.
 	wakeups wakeup.Signal
 	// keyPrefetches has the requests that wait for runKeyPrefetcher.
-	keyPrefetches chan segment.KeyPrefetch
+	keyPrefetches  chan segment.KeyPrefetch
+	preloadTrigger preloadTrigger
 	// diskErrors tells MonitorDisk that a read or a write has failed.
 	diskErrors                    wakeup.Signal
 	isDiskFailing, isProbeBlocked atomic.Bool
@@ -105,7 +106,7 @@ func Open(config Config) (*Store, error) {
 		cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
 		prebuilder: newPrebuilder(config.Resources.Memory), dayFileStartTime: time.Now().Add(config.Policy.DayFileDelay),
 		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{}, diskErrors: wakeup.NewSignal(), stalls: stalls,
-		keyPrefetches: make(chan segment.KeyPrefetch, maxPendingPrefetches),
+		keyPrefetches: make(chan segment.KeyPrefetch, maxPendingPrefetches), preloadTrigger: preloadTrigger{requests: make(chan struct{}, 1)},
 	}
 	s.dayMemory.holders = map[*preemptibleWorkspace]struct{}{}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -117,6 +118,7 @@ func Open(config Config) (*Store, error) {
 	s.goroutines.GoLoop(s.ctx, s.runCompactor)
 	s.goroutines.GoLoop(s.ctx, s.runScrubber)
 	s.goroutines.GoLoop(s.ctx, s.runKeyPrefetcher)
+	s.goroutines.GoLoop(s.ctx, s.runPreloader)
 	return s, nil
 }
 
