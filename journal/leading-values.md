@@ -25,7 +25,7 @@ Both have one cause. That release answered such queries from [day summaries](day
 | **Store the 128 and the 1,024 most frequent values, with their keys** | Chosen. |
 
 A list has its values in the order of codes and of hashes, their counts, and their keys if those fit 16 KiB. It also lists every light value that shares a hash prefix with a listed one.
-The prefix is 4 bits longer than the dictionary's codes, which adds at most about 6% of entries. A search of 100 workers uses longer prefixes, so the list decides them.
+The prefix is 4 bits longer than the dictionary's codes, which adds about 6% of entries or fewer. A search of 100 workers uses longer prefixes, so the list decides them.
 
 ## Conditions
 
@@ -46,6 +46,30 @@ The prefix is 4 bits longer than the dictionary's codes, which adds at most abou
 | `cdn` | 3.4% | **0.85%** | 0.37% | 4.6% | 22.1 to 22.2 |
 
 The rest of the mode of `cdn` is lookups through the hash index.
+
+`bench --workload zipf --workers 100 --records 1000000` on four cores of a busy machine, with unlimited links; p50 in ms, alternated. "After" has the [shorter commits](one-round-trip-commits.md) too.
+
+| | 0.3.0 | Before | After |
+|---|---|---|---|
+| Seed 61: mode | 10.1, 9.0, 9.9 | 12.3, 11.1, 10.8 | **7.8, 8.4, 7.8** |
+| Top-100 | 22.6, 20.3, 22.3 | 26.6, 25.7, 25.2 | **19.0, 19.8, 18.7** |
+| Median; 2 rounds in 0.3.0 and 3 since | 11.9, 10.3, 11.6 | 16.0, 14.5, 14.1 | 15.0, 14.5, 13.9 |
+| Seed 7342: mode | 9.7, 9.8, 11.9 | | **8.0, 8.5, 10.3** |
+| Top-100 | 21.2, 22.9, 27.2 | | **19.1, 19.6, 23.5** |
+| Median; 3 rounds | 11.4, 13.1, 14.4 | | 14.2, 15.4, 18.7 |
+
+The lists alone lowered the CPU time of a mode from 31 to 22 ms, and of a top-100 from 90 to 65 ms, in one run each.
+The production mix on 2 x 16 million `cdn` records showed no consistent difference when the same files were read with and without them: p50 11.0, 8.9 and 8.0 ms against 10.1, 9.2 and 8.2, and p99 51, 49 and 89 against 58, 45 and 103.
+
+## The median is still slower
+
+It takes 2 or 3 rounds in either release, by whether its first bracket has fewer than 1,024 integers. Of 12 percentiles with seed 61, 4 took two rounds in 0.3.0 and 6 do now.
+With equal rounds, percentiles take 7 to 30% longer. That is about 7 ms of CPU time on 100 workers, in small parts: the largest are finding 32 sampled ranks in the segment's counts (2.9 ms) and opening the task's segments and day files (2.6 ms).
+
+| Tried | Outcome |
+|---|---|
+| Keep the page of counts while filling the buckets (`RankCursor`) | 41 to 38 ms of CPU time. Kept. |
+| Up to 2,048 buckets, which saves the third round | 13.8, 18.4 and 16.6 ms against 14.2, 15.4 and 18.7, for twice the bytes. Not kept. |
 
 ## Interactions
 
