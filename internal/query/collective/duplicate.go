@@ -25,7 +25,7 @@ const (
 	// LateDuplicates repeats the tasks that are slower than half of their siblings, and those of workers that usually are.
 	LateDuplicates
 	// TiedDuplicates sends every task to two copies at once, so that each duplicate starts when its worker's own task ends.
-	// It is not the default: in the replay of journal/duplicate-tasks.md it gains up to 10% on tasks of 2 ms and little on longer ones,
+	// It is not the default: in the replay of journal/duplicate-tasks.md it gains about 10% on tasks of 2 ms and little on longer ones,
 	// for 1.8 times the messages and a third more CPU time.
 	// Select it where round trips are long compared with tasks, and messages are cheap.
 	TiedDuplicates

@@ -9,7 +9,7 @@ import (
 
 // An aggregator that stalls delays its whole row, on the way down and again on the way up. It holds no data, so any worker of the row
 // can take the role. Stalls are a property of a machine for minutes, so each parent gives the role to a worker that is rarely late
-// as a leaf. That gains as much as two aggregators per row, and sends nothing twice. See journal/duplicate-tasks.md.
+// as a leaf. That gains most of what two aggregators per row would, and sends nothing twice. See journal/duplicate-tasks.md.
 
 const (
 	// lateRateWeight is the weight of the latest round in a worker's rate.

@@ -27,13 +27,20 @@ func (e *execution) allowsDuplicates(messageBytes float64) bool {
 // exchangeFunc is collective.Root.Exchange, with or without duplicates.
 type exchangeFunc func(ctx context.Context, parts []collective.Part, operations [][]byte, verifierCount int) ([][]byte, collective.Stats, error)
 
-// chooseExchange takes the size of one task's results for all operations together.
-func (e *execution) chooseExchange(operations [][]byte, resultBytes float64) exchangeFunc {
+// minDuplicatedExchangeTasks gives each relay enough leaves to tell a late one. In smaller grids, duplicates mostly lost, and delayed the relays.
+const minDuplicatedExchangeTasks = 64
+
+// allowsExchangeDuplicates takes the size of one task's results for all operations together.
+func (e *execution) allowsExchangeDuplicates(operations [][]byte, resultBytes float64) bool {
 	messageBytes := resultBytes
 	for _, operation := range operations {
 		messageBytes += float64(len(operation) + envelopeBytes)
 	}
-	if e.allowsDuplicates(messageBytes) {
+	return e.whole.taskCount >= minDuplicatedExchangeTasks && e.allowsDuplicates(messageBytes)
+}
+
+func (e *execution) chooseExchange(operations [][]byte, resultBytes float64) exchangeFunc {
+	if e.allowsExchangeDuplicates(operations, resultBytes) {
 		return e.root.ExchangeWithDuplicates
 	}
 	return e.root.Exchange
