@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -146,6 +148,15 @@ func runNginxHistory(t *testing.T, directives string, hasTraffic bool) {
 			return count == fmt.Sprintf("count\n%d\n", server.objectCount+server.healthCheckCount)
 		})
 	}
+	// A follower that is killed before it has recorded the end of a deleted file leaves a gap. The poll that stores
+	// the first requests after a rotation records that end, and has finished once later requests are stored.
+	waitUntilDeletedFileIsFinished := func() {
+		for range 2 {
+			server.sendTraffic(0)
+			waitUntilLoaded()
+		}
+	}
+	deletesRotatedFile := slices.Contains(strings.Fields(directives), "compress") && !strings.Contains(directives, "delaycompress")
 	// A follower that is delayed for a second cannot tell whether a log without any record has been rotated meanwhile.
 	server.sendTraffic(100 * time.Millisecond)
 	startFollower()
@@ -162,6 +173,9 @@ func runNginxHistory(t *testing.T, directives string, hasTraffic bool) {
 		server.rotateLog(directives)
 		endRotation()
 		require.NoError(t, traffic.Wait())
+		if isRunning := follower.ProcessState == nil; isRunning && deletesRotatedFile {
+			waitUntilDeletedFileIsFinished()
+		}
 	}
 	server.sendTraffic(100 * time.Millisecond)
 	waitUntilLoaded()
