@@ -63,7 +63,8 @@ So the comparison applies only if the batch has a request without a header. An i
 | The field continues if the line has an odd number of quotes | `"5" disk"` is whole, and `"5" disk` may continue |
 | Read `\"` as an escape | Misses writers that escape nothing |
 | All later lines are ambiguous | One bad line, which 0.4.0 quarantined, costs a whole file |
-| Those up to the last unmatched closing quote are (chosen) | Logs with single bad lines load as before. A field that is cut between two chunks is missed |
+| Those up to the last unmatched closing quote are, with any delimiter (built, then narrowed) | Two search terms with literal quotes failed a TSV log |
+| The same, unless the delimiter is a tab (chosen) | TSV loads as before, and unquoted CSV with such terms is refused. A field that is cut between two chunks is missed |
 
 A file is refused instead of quarantining those lines, as it is for a stray quote in a later line of the field. Its rows would otherwise depend on its chunks.
 

@@ -3,7 +3,9 @@
 - **Found by:** a model tester.
 - **How it showed:** The logs of two shards got only the same health checks between two loads. The second was refused, and its own `--source`, as the message advised, gave 312 rows for 212.
 - **Cause:** [The unstored part](grown-file-repeated-another-shard.md) was compared alone, and the message was that for a file without a load.
-- **Fix:** A load is exempt if it has a line that the file lacks, within the times of the stored part and before those of the new part. The refusal of a grown file advises only `--as-new` or a retraction.
-  The first attempt compared the whole file with the load inside their common times. It was dropped, because one line out of order at the beginning of an extract would have exempted that extract.
+- **Fix:** The refusal of a grown file advises only `--as-new` or a retraction.
+- **Open:** The file is still refused (`TestGrownFilesOfTwoShardsMayGetTheSameHealthChecks`). Two exemptions were built and removed:
+  - Comparing the whole file with the load inside their common times exempted an extract with one line out of order.
+  - Exempting a load with a line that the file's stored part lacks exempted an extract from `tail -c`, and 1,000 lines that were appended to the wrong log. A model tester showed that both counted twice without a message. Only a threshold would tell those from health checks.
 - **Test:** `testdata/continuation.txt` in `internal/ingest/loader`.
-- **Cost:** One more parse of the file for each load that would refuse it. A load whose lines are all in the file, as those of a standby with only health checks, still refuses it.
+- **Cost:** None.

@@ -39,7 +39,7 @@ func TestScenarios(t *testing.T) {
 		"other_length": checkObjectOfAnotherLengthThanAFile, "delete_markers": checkObjectsAfterDeleteMarkers,
 		"retracted_rename": checkRetractedObjectAfterRename, "retracted_earlier": checkCopyOfRetractedObjectOfEarlierRelease,
 		"retracted_replacement": checkCopyOfVersionBeforeRetractedOne, "line_terminators": checkCopyWithOtherLineTerminators,
-		"file_terminators": checkCopyOfFileWithOtherLineTerminators,
+		"file_terminators": checkCopyOfFileWithOtherLineTerminators, "retracted_accepted": checkRereadingOfAcceptedCopy,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -50,6 +50,20 @@ func checkCopyOfRetractedObjectOfEarlierRelease(f *fixture) {
 	f.checkIDs(f, 11, 20)
 }
 
+func checkRereadingOfAcceptedCopy(f *fixture) {
+	f.putObject("a", formatRecords(1, 10))
+	f.loadObjects()
+	f.retractLoad(f.listLoads()[0])
+	f.putObject("b", formatRecords(1, 10))
+	require.NoError(f, f.s3Client.RemoveObject(f.Context(), f.bucket, f.table+"/a", minio.RemoveObjectOptions{}))
+	f.checkLoadFails("only after retract --load of the accepted load")
+	f.acceptIncompleteLoad()
+	f.retractLoad(f.listLoads()[0])
+	f.loadObjects(enableRereading)
+	f.checkIDs(f, 1, 10)
+	f.checkUnfinishedStates()
+}
+
 // The first version was replaced, and only its replacement was retracted.
 func checkCopyOfVersionBeforeRetractedOne(f *fixture) {
 	for _, firstID := range []int{1, 11} {

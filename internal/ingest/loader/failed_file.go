@@ -105,13 +105,13 @@ func (l *Loader) formatFirstLineTag(text []byte) string {
 	return "line-" + l.hashWithSource(text)
 }
 
-// maybeListUnidentifiedFile lists the file as incomplete if its content or a missing table has made identify fail with err.
+// maybeListUnidentifiedFile lists the file as incomplete if its content has made identify fail with err.
 func (f *fileLoad) maybeListUnidentifiedFile(ctx context.Context, view inputView, err error) error {
 	// A follower skips an undecodable file until it is finished, and lists it then.
 	mayBeUnfinished := (isUndecodable(err) || logformat.IsProvisionalError(err)) && f.isFollowed && !view.isLastPass()
 	isSkipped := f.isOmitted || mayBeUnfinished || (isUndecodable(err) && f.follower != nil)
-	isBadContent := isBadInput(err) || isUndecodable(err) || errors.Is(err, errCompressedParquet) || errors.Is(err, ErrEmptyArchive)
-	if isSkipped || !isBadContent && (f.isFollowed || !errors.Is(err, errNoTable)) {
+	isBadEncoding := isUndecodable(err) || errors.Is(err, errCompressedParquet) || errors.Is(err, ErrEmptyArchive)
+	if isSkipped || !isBadEncoding && !isBadInput(err) {
 		return nil
 	}
 	failed := gap{fingerprint: f.computeFingerprint([]byte(f.formatNameTag())), path: f.file.name}
@@ -128,7 +128,15 @@ func (f *fileLoad) maybeListUnidentifiedFile(ctx context.Context, view inputView
 	if expected := f.measureRecords(ctx, view); expected != (expectation{}) {
 		failed.tags = append(failed.tags, expected.formatTag())
 	}
-	return f.listFailedFile(ctx, failed, func(load client.Load) bool { return f.file.hasContentPart(view, load, textHead) })
+	isSameFile := func(load client.Load) bool { return f.file.hasContentPart(view, load, textHead) }
+	if isBadEncoding {
+		return f.listFailedFile(ctx, failed, isSameFile)
+	}
+	// Without a table, readable text may have failed only for the lack of that table, so it is not listed later.
+	if _, err := f.storeEmptyLoad(ctx, failed, client.LoadIncomplete, isSameFile); !isNotFound(err) {
+		return err
+	}
+	return nil
 }
 
 // maybeCreateTable creates a missing table if text begins an access log, so that its file can be listed.

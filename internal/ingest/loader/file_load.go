@@ -150,7 +150,7 @@ func (f *fileLoad) prepareSource(ctx context.Context, view inputView) (isDone bo
 	case errors.Is(err, errNoRecords) && f.config.OnConflict == Replace:
 		return true, errEmptyReplacement
 	case errors.Is(err, errNoRecords):
-		hasPartialLine := !view.isFinal && view.size > 0 && !f.file.hasBytesAt([]byte("\n"), view.size-1)
+		hasPartialLine := !view.isFinal && view.size > 0 && f.file.mayEndWithinLine(view)
 		f.hasPartialRecord = hasPartialLine || errors.Is(err, errPartialFirstRecord)
 		if f.hasPartialRecord && !f.isFollowed {
 			return true, f.listFragment(ctx, view)

@@ -74,6 +74,14 @@ func (in *input) readHeadText(view *inputView) (text []byte, paddingBytes int64,
 	return text, paddingBytes, isAtEnd, nil
 }
 
+// mayEndWithinLine is false if the decoded text of view fits into the head, and is empty or ends with a line feed.
+func (in *input) mayEndWithinLine(view inputView) bool {
+	view.isFinal = true // That includes an unterminated line in the text, and makes a truncated archive an error.
+	text, _, isAtEnd, err := in.readHeadText(&view)
+	text = bytes.TrimPrefix(text, []byte(byteOrderMark))
+	return err != nil || !isAtEnd || len(text) > 0 && !bytes.HasSuffix(text, []byte("\n"))
+}
+
 // readHead returns errNoRecords if view has no complete record. After any error, the result has at most a parser.
 func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (head, error) {
 	text, paddingBytes, isAtEnd, err := file.readHeadText(&view)

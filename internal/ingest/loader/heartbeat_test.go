@@ -53,6 +53,12 @@ func TestFollowerRenewsItsHeartbeatOnlyIfItStoresRecordsOrHasNoPendingText(t *te
 		isRenewed                        bool
 	}{
 		{"only a header", "a.csv", "header", "poll", true},
+		{"only a byte-order mark", "a.csv", `"\ufeff"`, "poll", true},
+		{"only a header in a gzip member", "a.csv.gz", "header", "poll", true},
+		{"only a header in UTF-16", "a.csv", `"\xff\xfec\x00u\x00s\x00t\x00o\x00m\x00e\x00r\x00\n\x00"`, "poll", true},
+		{"unterminated first record", "a.csv", `header "www"`, "poll", false},
+		{"unterminated first record in a gzip member", "a.csv.gz", `header "www"`, "poll", false},
+		{"truncated first gzip member", "a.csv.gz", "header", "shorten a.csv.gz 9", false},
 		{"new records before a partial line", "a.csv", "header 0..10:bill", `append a.csv 10..20:bill "www"`, true},
 		{"unclosed quote", "a.csv", "header 0..10:bill " + unclosedQuote, "append a.csv 10..20:bill", false},
 		{"unclosed quote at the start of the follower", "a.csv", "header 0..10:bill " + unclosedQuote + " 10..20:bill", "poll", false},

@@ -127,7 +127,7 @@ func (o *objectLoad) hashRecords(view inputView) (textHash, lineHash string, _ e
 	var digest string
 	source := newTextSource(o.file, &o.head, defaultChunkBytes, newPrefix())
 	source.lines = &lineHasher{}
-	source.lines.addLines(bytes.TrimPrefix(o.head.data[:o.head.parser.GetHeaderLength()], []byte(byteOrderMark)))
+	source.lines.addText(bytes.TrimPrefix(o.head.data[:o.head.parser.GetHeaderLength()], []byte(byteOrderMark)))
 	err := source.readChunks(view, func(next *chunk) error {
 		next.computeDigest()
 		digest = next.endDigest

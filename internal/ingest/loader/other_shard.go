@@ -81,62 +81,40 @@ func (f *fileLoad) compareWithOtherShards(ctx context.Context, view inputView, s
 	if !f.comparesOtherShards() || f.end.LastHashes == nil {
 		return nil
 	}
-	for distinctIDs := []string(nil); ; {
-		version, relation, err := f.findVersionInOtherShard(ctx, view, scan, distinctIDs)
-		if err != nil || version.ID == "" {
-			return err
-		}
-		if f.stored.Offset == 0 {
-			return newOtherShardRefusal(relation, version)
-		}
-		isDistinct, err := f.differsInStoredPart(ctx, view, version)
-		if err != nil {
-			return err
-		}
-		if !isDistinct { // Another shard or source would store the records of f.stored again.
-			return newRefusal("the part of the file after load %s %s load %s (%s), which names shard %q. If that part has other requests, "+
-				"pass --as-new. If the file has all records of load %[3]s, retract that load", f.stored.ID, relation, version.ID, version.Name, version.Shard)
-		}
-		distinctIDs = append(distinctIDs, version.ID)
-	}
-}
-
-// differsInStoredPart reports whether the file lacks a line that load has within the times of f.stored, and before those of f.end.
-// The two are then the logs of two servers, which may get the same health checks afterwards.
-func (f *fileLoad) differsInStoredPart(ctx context.Context, view inputView, load client.Load) (bool, error) {
-	storedTimes := f.stored.Times
-	if storedTimes == nil || *storedTimes == client.UnboundedTimes || f.end.Times.Oldest <= storedTimes.Oldest {
-		return false, nil
-	}
-	times := client.TimeRange{Oldest: storedTimes.Oldest, Newest: min(storedTimes.Newest, f.end.Times.Oldest-1)}
-	scan := f.newScan(f.file, view, &f.head, scanRange{skipsBadRecords: true, endsAtBadContent: true})
-	return overlap.LacksLineOfLoad(ctx, f.newOverlapInput(view, scan), load, times)
-}
-
-// findVersionInOtherShard returns a load that the records of scan may repeat, or the zero Load. It ignores the loads of distinctIDs.
-func (f *fileLoad) findVersionInOtherShard(ctx context.Context, view inputView, scan overlap.Scan, distinctIDs []string) (_ client.Load, relation string, _ error) {
-	isExempt := func(load client.Load) bool {
-		return !f.isOfOtherShard(load) || f.hasDifferentConstants(load) || slices.Contains(distinctIDs, load.ID)
-	}
+	isExempt := func(load client.Load) bool { return !f.isOfOtherShard(load) || f.hasDifferentConstants(load) }
 	endTag := f.formatEndTag()
 	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{endTag})
 	if err != nil {
-		return client.Load{}, "", err
+		return err
 	}
 	f.requiresAbsentEnd = !hasStoredLoadWithTag(loads, endTag)
 	if loads = slices.DeleteFunc(loads, isExempt); len(loads) > 0 {
-		return loads[0], "ends like", nil
+		return f.newUnstoredPartRefusal("ends like", loads[0])
 	}
 	loads, err = f.config.Cluster.FindLoadsInRange(ctx, f.config.Table, formatLabel(f.config.Source), f.end.Times)
 	if loads = slices.DeleteFunc(loads, isExempt); err != nil || len(loads) == 0 {
-		return client.Load{}, "", err
+		return err
 	}
 	version, err := overlap.FindLoadWithEqualEnd(ctx, f.config.Cluster, f.table.Table, loads, f.end)
-	if err != nil || version.ID != "" {
-		return version, "ends like", err
+	if err != nil {
+		return err
+	} else if version.ID != "" {
+		return f.newUnstoredPartRefusal("ends like", version)
 	}
 	version, err = overlap.FindLoadWithEqualInterior(ctx, f.newOverlapInput(view, scan), loads)
-	return version, "has, inside their common times, exactly the records of", err
+	if err != nil || version.ID == "" {
+		return err
+	}
+	return f.newUnstoredPartRefusal("has, inside their common times, exactly the records of", version)
+}
+
+// newUnstoredPartRefusal advises no other shard or source for a grown file, because those would store the records of f.stored again.
+func (f *fileLoad) newUnstoredPartRefusal(relation string, version client.Load) error {
+	if f.stored.Offset == 0 {
+		return newOtherShardRefusal(relation, version)
+	}
+	return newRefusal("the part of the file after load %s %s load %s (%s), which names shard %q. If that part has other requests, "+
+		"pass --as-new. If the file has all records of load %[3]s, retract that load", f.stored.ID, relation, version.ID, version.Name, version.Shard)
 }
 
 func (f *fileLoad) hasDifferentConstants(load client.Load) bool {

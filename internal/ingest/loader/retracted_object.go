@@ -26,7 +26,8 @@ func (o *objectLoad) checkNoRetractedOriginal(ctx context.Context, contentTags, 
 			return err
 		}
 		if !isReplaced {
-			return newRefusal("%w of the retracted load %s (%s). To keep it out, run loads --accept for it; to load it, pass --reread-retracted",
+			return newRefusal("%w of the retracted load %s (%s). To load it, pass --reread-retracted. To keep it out, run loads --accept for it; "+
+				"--reread-retracted then loads it only after retract --load of the accepted load",
 				ErrCopiedObject, load.ID, load.Name)
 		}
 	}

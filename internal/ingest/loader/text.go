@@ -200,7 +200,7 @@ func (s *textSource) cutChunk(data []byte, recordEnds []int, view inputView) *ch
 	}
 	s.noteConsumed(data)
 	if s.lines != nil {
-		s.lines.addLines(data)
+		s.lines.addText(data)
 	}
 	skipped, isPreviousHashed, isHashed := s.skipped, s.isHashed, make(chan struct{})
 	s.skipped, s.isHashed = nil, isHashed

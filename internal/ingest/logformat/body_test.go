@@ -266,6 +266,8 @@ func TestCSVFieldWithAStrayQuoteGivesNoRowIfItsEndIsUnrecognizable(t *testing.T)
 		body := "object_id,size\n\"a \"b\"\n/text,2\n" + lastLine
 		knownbug.ExpectFailure(t, "has 1 rows, expected 0", checkRowCount(body, CSV, pairTable, Options{Quarantine: true}, 0))
 	}
+	const tsvBody = "object_id\tsize\n\"a \"b\"\n/text\t2\nc\"\tx\n"
+	knownbug.ExpectFailure(t, "has 1 rows, expected 0", checkRowCount(tsvBody, CSV, pairTable, Options{Quarantine: true}, 0))
 }
 
 func TestLongQuotedFieldOfCSVIsOneReject(t *testing.T) {
@@ -397,4 +399,34 @@ func TestFileThatBeginsWithAnArrayLineMayHaveFurtherLines(t *testing.T) {
 	require.NoError(t, err)
 	_, err = parser.ParseChunk(text[parser.GetHeaderLength():], 1)
 	knownbug.ExpectFailure(t, `expected an object, found "]"`, err)
+}
+
+// formatSearchTerms returns three unquoted records, of which the first begins with a literal quote and the last has an unmatched one.
+func formatSearchTerms(delimiter string) string {
+	return strings.ReplaceAll("object_id,size\n\"exact phrase\" shoes,1\nterm,2\ntv 55\",3\n", ",", delimiter)
+}
+
+func TestLiteralQuotesOfTSVCostOnlyTheLineThatBeginsWithOne(t *testing.T) {
+	input, options := []byte(formatSearchTerms("\t")), Options{Quarantine: true}
+	bodyResult, err := ParseBody(input, CSV, pairTable, options)
+	require.NoError(t, err)
+	parser, err := NewParser(CSV, pairTable, options, input)
+	require.NoError(t, err)
+	fileResult, err := parser.ParseChunk(input[parser.GetHeaderLength():], 2)
+	require.NoError(t, err)
+	for _, result := range []Result{bodyResult, fileResult} {
+		require.Equal(t, []string{"term|2", `tv 55"|3`}, listRows(t, pairTable, result.Batch))
+		require.Len(t, result.Rejects, 1)
+	}
+}
+
+func TestLiteralQuotesOfUnquotedCSVCostOnlyTheLineThatBeginsWithOne(t *testing.T) {
+	knownbug.ExpectFailure(t, "has 0 rows, expected 2", checkRowCount(formatSearchTerms(","), CSV, pairTable, Options{Quarantine: true}, 2))
+}
+
+// The entry has the form of another program's, which TestEntryWithAValueIsNotSkippedUnlessItIsCaddys must not skip.
+func TestStartupEntryOfCaddyIsSkippedAlthoughAShipperAddsAStoredField(t *testing.T) {
+	const body = `{"level":"info","msg":"serving initial configuration","host":"edge1"}` + "\n" + caddyAccessEntry
+	err := checkRowCount(body, NDJSON, newTextTable("level", "host"), parseQuery(t, "ignore=*"), 1)
+	knownbug.ExpectFailure(t, "may be one of Caddy's other entries", err)
 }

@@ -39,7 +39,7 @@ func (f *ambiguityFinder) findAmbiguousLines(data []byte, recordLength int) (len
 	switch state := syntax.examineQuotes(record); {
 	case state.isOpen && bytes.IndexByte(record, syntax.newline) >= 0:
 		return len(data), errOpenQuote
-	case !state.isStray || f.hasSearched:
+	case !state.isStray || f.hasSearched || syntax.delimiter == '\t': // Writers of TSV usually quote nothing, so a stray quote is no evidence of a field.
 		return 0, nil
 	}
 	f.hasSearched = true
