@@ -114,6 +114,9 @@ func (e *Executor) openInput(ctx context.Context, scope *Scope, ranges []snapsho
 	if err != nil {
 		return nil, err
 	}
+	if err := rowfilter.PrefetchTextBounds(visible, scope.Filter); err != nil {
+		return nil, err
+	}
 	input := scan.Input{Slices: visible, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism, Spiller: e.Spiller}
 	input.PrefetchKeys = lease.PrefetchKeys
 	if shared.Input, shared.releaseColumns, err = derive.AddColumns(ctx, input, scope.Derived); err != nil {

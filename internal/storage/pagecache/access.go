@@ -76,6 +76,9 @@ func (a *Access) ReadAt(source io.ReaderAt, buffer []byte, offset int64) (byteCo
 	return byteCount, err
 }
 
+// HasDiskBytes reports whether TakeDiskBytes would return more than 0.
+func (a *Access) HasDiskBytes() bool { return a != nil && a.diskBytes.Load() > 0 }
+
 // TakeDiskBytes returns the bytes that were read from files since the previous call.
 func (a *Access) TakeDiskBytes() int64 {
 	if a == nil {

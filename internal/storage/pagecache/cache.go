@@ -127,8 +127,12 @@ func (c *Cache) admitLocked(added entry, lastEviction int64) {
 	c.evictLocked()
 }
 
+func (c *Cache) getProbationBytesLocked() int64 {
+	return max(min(c.capacityBytes/probationDivisor, maxProbationBytes), c.capacityBytes/maxProbationDivisor)
+}
+
 func (c *Cache) evictLocked() {
-	probationBytes := max(min(c.capacityBytes/probationDivisor, maxProbationBytes), c.capacityBytes/maxProbationDivisor)
+	probationBytes := c.getProbationBytesLocked()
 	for c.countBytesLocked() > c.capacityBytes {
 		source := protected
 		// The newest entry is exempt, or one that is larger than the probation queue could never be cached.
@@ -184,6 +188,16 @@ func (c *Cache) NewOwner() *Owner {
 		return nil
 	}
 	return &Owner{cache: c, entries: map[entryIndex]struct{}{}}
+}
+
+// GetProbationBytes returns the size of the new entries that a full cache keeps without their reuse, or 0 for a nil Owner.
+func (o *Owner) GetProbationBytes() int64 {
+	if o == nil {
+		return 0
+	}
+	o.cache.mu.Lock()
+	defer o.cache.mu.Unlock()
+	return o.cache.getProbationBytesLocked()
 }
 
 // Close empties the owner's slots. Later loads succeed, but are not cached.

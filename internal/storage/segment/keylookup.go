@@ -216,8 +216,7 @@ func (l *ColumnLookup) MatchKeys(digests []Digest, visit func(position, hashInde
 	var unread keyBatch
 	for position, digest := range digests {
 		index := l.set.FindIndex(digest.GetHash())
-		result := l.getResult(l.getReference(index))
-		if l.keys[index].hasText && result&hasEntryText != 0 && result.getCode() == digest.GetCode() {
+		if l.isMatchedAt(index, digest) {
 			visit(position, index)
 		} else {
 			unread.add(position, digest.GetCode())
@@ -231,6 +230,16 @@ func (l *ColumnLookup) MatchKeys(digests []Digest, visit func(position, hashInde
 			visit(position, index)
 		}
 	}
+}
+
+// IsMatched reports whether MatchKeys would visit digest without reading its value.
+func (l *ColumnLookup) IsMatched(digest Digest) bool {
+	return l.isMatchedAt(l.set.FindIndex(digest.GetHash()), digest)
+}
+
+func (l *ColumnLookup) isMatchedAt(index int, digest Digest) bool {
+	result := l.getResult(l.getReference(index))
+	return l.keys[index].hasText && result&hasEntryText != 0 && result.getCode() == digest.GetCode()
 }
 
 func (l *KeyLookup) matchText(index int, text []byte) bool {

@@ -56,19 +56,14 @@ func (t *Totals) addCachedKeys(sums *cachedKeySums, keys []partKey) (others []pa
 		return keys
 	}
 	others = keys[:0]
-	for len(keys) > 0 {
-		end := 1
-		for end < len(keys) && keys[end].partIndex == keys[0].partIndex {
-			end++
-		}
-		others, keys = append(others, t.addCachedPartKeys(sums, keys[:end])...), keys[end:]
+	for _, partKeys := range t.scanPrefetchedKeys(keys, sums.lookup) {
+		others = append(others, t.addCachedPartKeys(sums, partKeys)...)
 	}
 	return others
 }
 
 // addCachedPartKeys is addCachedKeys for the keys of one part.
 func (t *Totals) addCachedPartKeys(sums *cachedKeySums, keys []partKey) (others []partKey) {
-	yield(t.ctx)
 	digests, isAdded := make([]segment.Digest, len(keys)), make([]bool, len(keys))
 	for position := range keys {
 		digests[position] = keys[position].digest

@@ -88,13 +88,12 @@ func (t *Totals) addEqualKeys(keys []partKey) *keySums {
 // scanKeyTexts calls visit with the index and the value.Key of each of keys.
 func (t *Totals) scanKeyTexts(keys []partKey, visit func(index int, text []byte)) {
 	var codes []uint32
-	for start := 0; start < len(keys); start, codes = start+len(codes), codes[:0] {
-		yield(t.ctx)
-		partIndex := keys[start].partIndex
-		for end := start; end < len(keys) && keys[end].partIndex == partIndex; end++ {
-			codes = append(codes, keys[end].getCode())
+	for start, partKeys := range t.scanPrefetchedKeys(keys, nil) {
+		codes = codes[:0]
+		for index := range partKeys {
+			codes = append(codes, partKeys[index].getCode())
 		}
-		for index, text := range t.parts[partIndex].key.ScanKeys(codes) {
+		for index, text := range t.parts[partKeys[0].partIndex].key.ScanKeys(codes) {
 			visit(start+index, text)
 		}
 	}

@@ -28,6 +28,8 @@ func (t *Totals) ScanFirstKeys(page topk.Page, visit func(key []byte, total aggr
 	byPart := make([][]keyTotal, len(t.parts))
 	t.forEachPart(func(index int) { byPart[index] = t.parts[index].listFirstKeys(t.ctx, page) })
 
+	t.prefetchFirstKeys(byPart)
+
 	// queue has the cursor with the next key last.
 	var queue []*keyCursor
 	enqueue := func(cursor *keyCursor) {

@@ -172,7 +172,13 @@ func (l *boundList) findResidual(limit int) uint64 {
 
 // mergeHeads lists the keys that exceed their part's threshold, which is at least the residual of its head.
 func (t *Totals) mergeHeads(thresholds []uint64) *boundList {
+	// On several cores, the other parts change meanwhile, and their reads overlap anyway.
+	mayPrefetch := t.parallelism == 1
 	t.forEachPart(func(index int) {
+		if mayPrefetch && t.parts[index].rows.segment.HasReadFromDisk() {
+			t.prefetchHeadHashes(t.parts[index:], thresholds[index:])
+			mayPrefetch = false
+		}
 		t.parts[index].hashHead(saturating.Add(thresholds[index], 1))
 	})
 	keyCount, maxPartKeyCount := 0, 0
