@@ -44,7 +44,7 @@ Mean ms of two rounds and the collection of byte counts, if the other copy costs
 | Two aggregators per row too, without a collection | 58 | 101 | 268 | 19,800 | 25.4 |
 
 **Tied requests gain little, because a duplicate cannot start before its worker's own task ends.** That is about when half of the siblings have finished, so waiting for them loses one round trip and saves three quarters of the duplicates.
-Factors from 1 to 1.25 gave the same times within 3 ms on two other seeds, and 1.5 was 3 to 8% slower. `SHARDSTAT_DUPLICATE_TASKS=tied` keeps the other design.
+Factors from 1 to 1.25 gave the same times within 6 ms on two other seeds, and 1.5 was 3 to 8% slower. `SHARDSTAT_DUPLICATE_TASKS=tied` keeps the other design.
 
 The final code, on a seed that was not used for tuning, and has more pairs of slow machines. 60 queries each; mean and, in brackets, the second slowest:
 
@@ -66,7 +66,7 @@ The last row lacks the driver's own merges. A coordinator therefore takes the ro
 
 | Option | Outcome |
 |---|---|
-| Two aggregators per row | Nothing beyond the choice of aggregators for 9 and 35 ms, and 5 to 11 ms for 2 ms. With heavier tails (`-replay.sigma 1.3`) it gave 79 and 140 ms instead of 99 and 154, but the loser's byte count is then lost in every query. Collecting it took 27 ms, which is more than the gain. |
+| Two aggregators per row | At most 3% beyond the choice of aggregators for 9 and 35 ms, and 5 to 11 ms for 2 ms. With heavier tails (`-replay.sigma 1.3`) it gave 79 and 140 ms instead of 99 and 154, but the loser's byte count is then lost in every query. Collecting it took 27 ms, which is more than the gain. |
 | A second aggregator only for late rows | 0 to 6 ms, with the same collection. The driver cannot tell a stalled aggregator from a late leaf. |
 | A second duplicate on the third copy | Nothing: it starts after the first would have ended. |
 | The loser keeps computing, so that it has the state for the next round | 1%. |
@@ -76,7 +76,7 @@ The last row lacks the driver's own merges. A coordinator therefore takes the ro
 
 **Our first version made flat rankings slower.** A worker that is overtaken in the first round has no scan, and the exchange then waited while it repeated that: 259 ms against 234 with hedges only (12 ms tasks, 32 x 10 verifiers, 12 queries).
 With duplicates of the exchange's leaves it took 178 ms, and 212 if the other copy costs four times as much. Both runs also moved the roles, and had a quarter more messages.
-On four real workers those duplicates lost, and slices of 32 to 79 ms took 113 to 170. So only exchanges of 64 tasks or more have them, which no real processes have run yet.
+On four real workers those duplicates lost, and slices of 32 to 79 ms took 113 to 170. So only exchanges of 64 tasks or more have them. On 64 real processes that shared seven cores, with the limit on bytes removed, five such exchanges gave right answers; their gain is unmeasured.
 
 ## What it costs on real processes
 
@@ -98,6 +98,8 @@ Six workers, each pinned to a core, with 1.7 x 10^7 `cdn` records and memory for
 
 With 10^8 records and 3,400 MiB, where the cache holds only one copy, two runs took 18.6 and 22.7 ms instead of 18.5 and 21.4, and read 1.1 and 2.7 MB per query instead of 0.5 and 1.8. Their memory grew by 541 and 573 MB instead of 528 and 531.
 Their flat rankings of about a second took 3 to 9% longer, which is within the noise.
+
+A near-uniform mode on four workers with 2 x 10^7 records took 940, 894 and 883 ms instead of 957, 935 and 820, and 39 to 42 MB instead of 40 to 49.
 
 100 workers that share seven cores have no duplicates by default. With them, a mode took 10.4, 9.3 and 8.9 ms instead of 7.8, 10.5 and 8.4.
 
