@@ -32,6 +32,21 @@ The table's hash function is linear in the prefix, so reading its slots in order
 An insertion therefore probes at most 64 slots, after which that chunk is merged pairwise (`TestMergeOfClusteredPrefixesEqualsNaiveSums`). Sums that may reach 2^64 are merged pairwise too.
 The table has at most 1 MB, keeps nothing between merges and changes no message, so retries, retractions, snapshots, repairs and crashes do not meet it.
 
+## Fewer keys to verify
+
+On 100 real workers a top-1,000 verified 1,600 to 2,700 keys, and that round was half of the slowest queries. The planner took the k-th *excess* for the bound, which lacks the residual of every task that listed the key.
+A key that is popular everywhere thus loses nearly the whole residual, and a regional one almost none of it.
+
+| Option | Outcome |
+|---|---|
+| A lower bound beside each excess | Exact, but a second number in every list and merge. Not built. |
+| Add a fixed share of the residual | Right only for one mixture of global and regional keys. |
+| Learn the share from earlier queries | The candidates would depend on a driver's history. |
+| **Measure it: each aggregator of tasks compares its first and its last list** | Kept, for counts with k >= 256 on large tasks. The estimate rises by three quarters of the shared part. |
+
+The benchmark verifies 1,351 keys instead of 1,517. On the 100 workers, with other query seeds, an unfiltered verification sent 3.9 to 5.9 MB (median 4.3) instead of 5.3 to 7.2 (6.0), and none of 47 needed a second one for this reason.
+The overlap only chooses the first batch, so the proof is unchanged. If the two lists are not typical, one more round verifies the rest (`TestOverlapOfListsShortensTheVerification`).
+
 ## Not kept, and not built
 
 | Option | Why not |

@@ -65,6 +65,9 @@ func (o *Operator) mergeBuckets(reports [][]byte, isFinal bool) (header, []bucke
 	if err != nil || o.Scale.IsSet() && head.residual > 0 {
 		return head, nil, err
 	}
+	if o.MeasuresOverlap && head.depth == 1 {
+		head.sharedResidual = uint64(measureOverlap(lists) * float64(head.residual))
+	}
 	var deduction, minExcess uint64
 	if isFinal {
 		minExcess = max(o.MinUpperBound, head.residual) - head.residual

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/saturating"
 )
 
 // Bounds is what the driver has proven about the weight of every key. A key whose hash prefix is in candidates weighs at most
@@ -15,6 +16,8 @@ type Bounds struct {
 	// candidates has ascending, distinct prefixes.
 	candidates []candidate
 	residual   uint64
+	// sharedResidual is that of the report that the candidates came from.
+	sharedResidual uint64
 	// scale is search.scale, in a Result.
 	scale KeyScale
 }
@@ -54,7 +57,7 @@ func listUpperBounds(candidates []candidate) []uint64 {
 
 // replaceBounds starts over from a bucket report.
 func (s *search) replaceBounds(head header, buckets []bucket) {
-	s.bounds.candidates, s.bounds.residual = nil, head.residual
+	s.bounds.candidates, s.bounds.residual, s.bounds.sharedResidual = nil, head.residual, head.sharedResidual
 	s.bounds.appendCandidates(buckets, head.residual)
 }
 
@@ -141,9 +144,13 @@ func (s *search) verifySurvivors(ctx context.Context) (bool, error) {
 	return s.isProven(), nil
 }
 
-// getLikelyBound allows for an estimate that colliding keys have raised a little.
+// getLikelyBound allows for an estimate that colliding keys have raised a little. Until a round has
+// counted some keys exactly, it adds most of what the tasks have deducted from a typical key.
 func (s *search) getLikelyBound() uint64 {
 	estimate := s.estimateBound()
+	if len(s.verified) == 0 {
+		estimate = saturating.Add(estimate, s.bounds.sharedResidual-s.bounds.sharedResidual/4)
+	}
 	return max(estimate-estimate/32, s.getProvenBound())
 }
 
@@ -156,6 +163,7 @@ func (s *search) tightenBounds(ctx context.Context, loose []candidate) error {
 	request.BucketBits = s.bounds.bitCount
 	volume := Volume{TaskBytes: s.estimatePairCount(loose) * bucketBytes, MergedBytes: float64(len(loose)) * bucketBytes}
 	_, buckets, err := s.requestBuckets(ctx, "tighten", request, volume)
+	s.bounds.sharedResidual = 0
 	for _, bucket := range buckets {
 		index, _ := slices.BinarySearchFunc(s.bounds.candidates, bucket.Item.prefix, func(c candidate, prefix uint64) int {
 			return cmp.Compare(c.prefix, prefix)

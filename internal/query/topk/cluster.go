@@ -63,7 +63,7 @@ func (s *search) runRound(ctx context.Context, method string, request Request, v
 	if request.Scale.IsSet() {
 		method += " in key order"
 	}
-	bound := s.estimateBound()
+	bound := max(s.estimateBound(), s.getLikelyBound())
 	return s.cluster.RunRound(ctx, Round{
 		Request: request, Volume: volume, IsOverlapping: s.isOverlapping,
 		Method: method, Bound: bound, CandidateCount: len(s.listSurvivors(bound)),

@@ -39,6 +39,7 @@ func (s *search) newFirstRequest() Request {
 	// Shorter lists leave more survivors, each of which a large task has to look up in many segments.
 	// And the K-th sum of a few tasks says little about the bound.
 	request.KeepsRankMargin = !s.IsWeighted && (!s.isLarge() || s.K <= maxSmallK)
+	request.MeasuresOverlap = !s.IsWeighted && s.isLarge() && s.K >= minOverlapK
 	// Tasks may all list the same keys, so the lists must at least give an estimate.
 	minLength := max(s.limits.bucketLimit, s.K/2+4*s.K/s.TaskCount)
 	request.TaskLimit = max(minLength, min(taskFactor*s.K, maxLength/4, maxCheapLength))

@@ -18,6 +18,8 @@ type header struct {
 	// without an entry may exceed the residual by up to this amount. Only reports on disjoint hash ranges have such a value, so merging
 	// takes the maximum.
 	maxDroppedExcess uint64
+	// sharedResidual estimates the part of residual that comes from the tasks that have listed a typical key. It only guides the plan.
+	sharedResidual uint64
 	// depth is the number of merges below the report.
 	depth uint64
 }
@@ -27,6 +29,7 @@ func (h *header) add(other header) {
 	h.residual = saturating.Add(h.residual, other.residual)
 	h.taskEntryCount += other.taskEntryCount
 	h.maxDroppedExcess = max(h.maxDroppedExcess, other.maxDroppedExcess)
+	h.sharedResidual = saturating.Add(h.sharedResidual, other.sharedResidual)
 	h.depth = max(h.depth, other.depth+1)
 }
 
@@ -41,6 +44,7 @@ func (h *header) encodeReport(list []byte) []byte {
 	writer.PutUint(h.residual)
 	writer.PutUint(h.taskEntryCount)
 	writer.PutUint(h.maxDroppedExcess)
+	writer.PutUint(h.sharedResidual)
 	writer.PutUint(h.depth)
 	writer.PutBytes(list)
 	return writer.Buffer
@@ -63,6 +67,7 @@ func openReports(reports [][]byte) (header, [][]byte, error) {
 			residual:         reader.ReadUint(),
 			taskEntryCount:   reader.ReadUint(),
 			maxDroppedExcess: reader.ReadUint(),
+			sharedResidual:   reader.ReadUint(),
 			depth:            reader.ReadUint(),
 		})
 		lists[index] = reader.ReadBytes()

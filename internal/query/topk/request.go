@@ -66,6 +66,8 @@ type Request struct {
 	ExactLimit int `cbor:"20,keyasint,omitempty"`
 	// KeepsRankMargin makes an aggregator shorten its report as far as the excess at Rank stays well above the residual.
 	KeepsRankMargin bool `cbor:"21,keyasint,omitempty"`
+	// MeasuresOverlap makes the first merge of tasks' reports set header.sharedResidual.
+	MeasuresOverlap bool `cbor:"22,keyasint,omitempty"`
 	// CompressesQuickly trades the size of a list of texts for the time to encode and decode it. See journal/ranking-tail.md.
 	CompressesQuickly bool `cbor:"260,keyasint,omitempty"`
 	// IsProbe asks one task only whether its selection is flat, and for its summary. With Scale, it asks every task whether it declines.
