@@ -22,6 +22,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/collective"
@@ -50,7 +51,7 @@ var (
 	filterClass     = flag.String("filter-class", "", "measure only the rankings with this class of filter, such as none, status or infix")
 	mixQueryCount   = flag.Int("mix-queries", 10, "queries of the mix before each ranking, which keep the rankings from being most of what the second copy sees")
 	isVerbose       = flag.Bool("print-queries", false, "print the cost of each query")
-	prefetchesKeys  = flag.Bool("prefetch-keys", true, "let the store look up new keys between the queries")
+	prefetchesKeys  = flag.Bool("prefetch-keys", true, "let the store look up new keys and preload sections between the queries")
 )
 
 // twoCopyWorker runs the rounds of queries on either of two extents, with the store, the budget and the collector's settings of a worker.
@@ -58,6 +59,7 @@ type twoCopyWorker struct {
 	b         *testing.B
 	dataset   *workload.Dataset
 	store     *store.Store
+	disk      *vfstest.WaitCounter
 	node      *collective.Node
 	directory *collective.Directory
 	copies    []collective.Part
@@ -85,14 +87,15 @@ func openTwoCopyWorker(b *testing.B) *twoCopyWorker {
 	if !*prefetchesKeys {
 		policy.MaxPrefetchedSegments = 0
 	}
-	opened, err := store.Open(store.Config{FS: vfs.OS, Directory: *extentDirectory, Policy: policy, Resources: resources})
+	disk := &vfstest.WaitCounter{FS: vfs.OS}
+	opened, err := store.Open(store.Config{FS: disk, Directory: *extentDirectory, Policy: policy, Resources: resources})
 	require.NoError(b, err)
 	b.Cleanup(opened.Close)
 
 	self, network, mux := rpc.Peer{Name: "w0", Address: "w0"}, simnet.New(1), new(rpc.Mux)
 	b.Cleanup(network.Close)
 	executor := &operation.Executor{Store: opened, DayFiles: opened, Spiller: scan.NewSpiller(opened), Parallelism: 1}
-	w := &twoCopyWorker{b: b, dataset: dataset, store: opened, directory: collective.NewDirectory([]rpc.Peer{self})}
+	w := &twoCopyWorker{b: b, dataset: dataset, store: opened, disk: disk, directory: collective.NewDirectory([]rpc.Peer{self})}
 	w.node = collective.NewNode(collective.Config{
 		Self: self, Transport: network.Listen(self.Name, mux), DecodeOperation: executor.Decode, Memory: budget, Cores: cores,
 	})
@@ -123,6 +126,9 @@ func describeCopy(b *testing.B, opened *store.Store, identity snapshot.ExtentIde
 type queryCost struct {
 	firstRoundTime, cpuTime time.Duration
 	diskBytes               uint64
+	// elapsedTime includes the waitCount waits for the disk.
+	elapsedTime time.Duration
+	waitCount   int
 }
 
 // copyQuery is one query on one copy.
@@ -195,9 +201,11 @@ func (w *twoCopyWorker) runQuery(query workload.Query, copyIndex int, phase stri
 	reservation := q.root.NewReservation("the query's result")
 	defer reservation.Release()
 	labels := pprof.Labels("phase", phase, "copy", fmt.Sprint(copyIndex+1), "class", w.dataset.GetQueryClass(query))
+	startTime, startWaitCount := time.Now(), w.disk.GetWaitCount()
 	pprof.Do(memory.WithReservation(w.b.Context(), reservation), labels, func(ctx context.Context) {
 		require.NoError(w.b, w.runSearch(ctx, q, bound))
 	})
+	q.cost.elapsedTime, q.cost.waitCount = time.Since(startTime), w.disk.GetWaitCount()-startWaitCount
 	if *isVerbose {
 		fmt.Printf("%-7s copy %d: %6.1f ms, round 1 %6.1f ms, %6.2f MB: %s\n", phase, copyIndex+1,
 			1e3*q.cost.cpuTime.Seconds(), 1e3*q.cost.firstRoundTime.Seconds(), float64(q.cost.diskBytes)/1e6, w.dataset.FormatSQL(query))
@@ -249,7 +257,7 @@ func (t costTable) addCost(class string, copyIndex int, cost queryCost) {
 }
 
 func (t costTable) printRows() {
-	fmt.Println("class        copy queries | CPU ms: mean round 1    p50    p90    max | MB read: mean    max")
+	fmt.Println("class        copy queries | CPU ms: mean round 1    p50    p90    max | MB read: mean    max | waits: mean  p99 | elapsed ms: mean    p99")
 	for _, class := range slices.Sorted(maps.Keys(t)) {
 		for copyIndex, costs := range t[class] {
 			if len(costs) > 0 {
@@ -261,16 +269,24 @@ func (t costTable) printRows() {
 
 func printCosts(class string, copyIndex int, costs []queryCost) {
 	var sum queryCost
-	var times []float64
+	var times, elapsedTimes []float64
+	var waitCounts []int
 	maxBytes, count := uint64(0), float64(len(costs))
 	for _, cost := range costs {
-		sum = queryCost{sum.firstRoundTime + cost.firstRoundTime, sum.cpuTime + cost.cpuTime, sum.diskBytes + cost.diskBytes}
+		sum = queryCost{
+			sum.firstRoundTime + cost.firstRoundTime, sum.cpuTime + cost.cpuTime, sum.diskBytes + cost.diskBytes,
+			sum.elapsedTime + cost.elapsedTime, sum.waitCount + cost.waitCount,
+		}
+		elapsedTimes, waitCounts = append(elapsedTimes, 1e3*cost.elapsedTime.Seconds()), append(waitCounts, cost.waitCount)
 		times, maxBytes = append(times, 1e3*cost.cpuTime.Seconds()), max(maxBytes, cost.diskBytes)
 	}
 	slices.Sort(times)
-	fmt.Printf("%-12s %4d %7d | %12.1f %7.1f %6.1f %6.1f %6.1f | %13.2f %6.1f\n", class, copyIndex+1, len(costs),
+	slices.Sort(elapsedTimes)
+	slices.Sort(waitCounts)
+	fmt.Printf("%-12s %4d %7d | %12.1f %7.1f %6.1f %6.1f %6.1f | %13.2f %6.1f | %11.1f %4d | %16.1f %6.1f\n", class, copyIndex+1, len(costs),
 		1e3*sum.cpuTime.Seconds()/count, 1e3*sum.firstRoundTime.Seconds()/count, times[len(times)/2], times[len(times)*9/10], times[len(times)-1],
-		float64(sum.diskBytes)/count/1e6, float64(maxBytes)/1e6)
+		float64(sum.diskBytes)/count/1e6, float64(maxBytes)/1e6,
+		float64(sum.waitCount)/count, waitCounts[len(costs)*99/100], 1e3*sum.elapsedTime.Seconds()/count, elapsedTimes[len(costs)*99/100])
 }
 
 // runMix runs count queries of the mix on the first copy, and -second-share of them on the second.
