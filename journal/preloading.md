@@ -73,7 +73,9 @@ On a virtual disk, with the files evicted from the operating system's cache ever
 | Elapsed ms, mix, copy 1 | 12.4, 15.4, 21.0 | 12.1, 14.3, 15.0 | 11.3, 12.6, 14.2 |
 | Elapsed ms, mix, copy 2 | 17.5, 21.4, 23.9 | 17.1, 19.2, 17.6 | 14.6, 16.6, 17.6 |
 
-A wait on this disk is shorter than on those machines. The first copy reads up to 8% more bytes, and the peak resident memory rose from 3,030-3,056 to 3,102-3,142 MiB.
+A wait on this disk is shorter than on those machines. The mix reads up to 8% more bytes on the first copy, and a top-1,000 up to a third more, and the peak resident memory rose from 3,030-3,056 to 3,102-3,142 MiB.
+
+On 25 virtual machines, in one run, the mean wait for files fell from 5 to 1 ms per query, and that of the last task from 41 to 10 ms.
 
 ## Interactions
 
