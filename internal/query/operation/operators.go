@@ -211,7 +211,7 @@ func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *c
 		if err != nil {
 			return cached, nil, err
 		}
-		input.CacheMemory = cacheMemory
+		input.CacheMemory, input.TaskRecordCount = cacheMemory, shared.lease.CountRecords()
 		source, err := start(input, &scope)
 		if err != nil {
 			return cached, nil, err

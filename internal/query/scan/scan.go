@@ -32,6 +32,8 @@ import (
 type Input struct {
 	// Slices must stay readable until the operator is closed.
 	Slices []segment.Slice
+	// TaskRecordCount, unless it is 0, counts the task's records, including those of the segments that Filter has excluded from Slices.
+	TaskRecordCount uint64
 	// Filter selects the matching records; nil matches all.
 	Filter *plan.Predicate
 	Hasher keyhash.Hasher

@@ -17,8 +17,9 @@ func (t *Totals) SetTaskRowCount(rowCount int) { t.taskRowCount = rowCount }
 func (t *Totals) IsSelectionFlat() bool {
 	t.lock()
 	defer t.unlock()
-	_, isFlat := t.sampleFlatSelection()
-	if isFlat {
+	matchCount, isFlat := t.sampleFlatSelection()
+	// Without the sample, the summary of a selection just above the limit would count every row of its time window.
+	if isFlat || matchCount > 0 {
 		t.adoptSamples()
 	}
 	return isFlat

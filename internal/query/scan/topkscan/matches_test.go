@@ -72,5 +72,10 @@ func TestMatchesOfShortWindowsEqualNaiveGrouping(t *testing.T) {
 		totals.SetTaskRowCount(taskRowCount)
 		require.Equal(t, isFlat, totals.IsSelectionFlat())
 		totals.Close()
+		c.Input.TaskRecordCount = uint64(taskRowCount)
+		totals, err = NewTotals(t.Context(), c.Input, logURL, plan.Column{})
+		require.NoError(t, err)
+		require.Equal(t, isFlat, totals.IsSelectionFlat())
+		totals.Close()
 	}
 }

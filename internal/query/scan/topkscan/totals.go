@@ -56,7 +56,7 @@ type totalsState struct {
 	startTick uint64
 	// These two have their default values, except in tests.
 	mergeRangeCodes, minLargeRowCount int
-	// taskRowCount is 0 unless the parts are only some of a task's records.
+	// taskRowCount counts the records of the task, of which the parts may be only some. It is 0 if that is unknown.
 	taskRowCount int
 	// nullKey has the fields of the summary that are exact.
 	nullKey    topk.Summary
@@ -102,6 +102,7 @@ func newTotals(ctx context.Context, input scan.Input, key, weight plan.Column, s
 	// Each halving of a window doubles the passes over all keys, so it takes more than a fair share. Few queries need one.
 	t.layout.maxBytes = 2 * shareBytes
 	t.mergeRangeCodes, t.minLargeRowCount = defaultMergeRangeCodes, defaultMinLargeRowCount
+	t.taskRowCount = int(input.TaskRecordCount)
 	var partSlices []segment.Slice
 	var queries []*totalsQuery
 	for _, each := range append([]scan.Input{input}, further...) {
