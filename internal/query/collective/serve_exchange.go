@@ -12,7 +12,7 @@ import (
 func (p *parent) serveExchange(ctx context.Context, request *request, operator ExchangeOperator) (*reply, error) {
 	switch request.role {
 	case roleColumn:
-		result, err := p.gatherAndReduce(ctx, p.planVerifiers(request.list), operator.Finalize)
+		result, err := p.gatherAndReduce(ctx, p.planVerifiers(request.list, request.rows), operator.Finalize)
 		// Each verifier covered every task, for its own piece.
 		result.coverage = request.list.coverage.applyOperation(request.operation)
 		return result, err

@@ -153,10 +153,17 @@ func (p *parent) rankWorkersFrom(candidates []snapshot.WorkerID, start int) []sn
 // planColumns spreads the operations evenly over the grid's columns, whose heads are in the root's zone if possible.
 func (p *parent) planColumns(tasks []task, operations [][]byte) []child {
 	list, rows := newTaskList(tasks), p.groupTasks(tasks, getRow)
-	headRow := listWorkers(rows[max(0, slices.IndexFunc(rows, func(row []task) bool { return p.directory.isSameZone(row[0].worker, p.self) }))])
+	headRowIndex := max(0, slices.IndexFunc(rows, func(row []task) bool { return p.directory.isSameZone(row[0].worker, p.self) }))
+	headRow := listWorkers(rows[headRowIndex])
+	var chosenRows []gridRow
+	if p.envelope.duplicateMode != NoDuplicates {
+		if chosenRows = p.node.lateness.chooseRoleCandidates(rows); chosenRows != nil {
+			headRow = chosenRows[headRowIndex].workers
+		}
+	}
 	children := make([]child, len(operations))
 	for index, operation := range operations {
-		delegated := request{envelope: p.envelope, role: roleColumn, list: list}
+		delegated := request{envelope: p.envelope, role: roleColumn, list: list, rows: chosenRows}
 		delegated.operation, delegated.column = operation, index*p.directory.GetWidth()/len(operations)
 		children[index] = p.newDelegate(p.rankWorkers(headRow, delegated.column), delegated)
 	}
@@ -170,12 +177,16 @@ type gridRow struct {
 }
 
 // planVerifiers sends the verifiers no tasks. The relays fetch those of their rows from this node.
-func (p *parent) planVerifiers(list taskList) []child {
+// chosenRows is empty, or has the workers of each row that may take a role.
+func (p *parent) planVerifiers(list taskList, chosenRows []gridRow) []child {
 	var rows []gridRow
-	for _, tasks := range p.groupTasks(list.tasks, getRow) {
+	for index, tasks := range p.groupTasks(list.tasks, getRow) {
 		row := newTaskList(tasks)
 		p.session.lists.put(row)
 		rows = append(rows, gridRow{listWorkers(tasks), row.getReference()})
+		if index < len(chosenRows) && len(chosenRows[index].workers) > 0 {
+			rows[index].workers = chosenRows[index].workers
+		}
 	}
 	children := make([]child, p.envelope.pieceCount)
 	for piece := range children {
