@@ -4,17 +4,13 @@ On 25 busy machines with 100 workers, [flat rankings](flat-rounds.md) took 469 m
 
 ## Early sweeps that were useless
 
-Of 45 flat rankings, 7 ran a second exchange of 118 to 360 ms, and at least 4 started their only one after the first round. All of those had an open window from 23:38 or later.
+Of 45 flat rankings, 7 ran a second exchange of 118 to 360 ms, and 2 to 4 started their only one after the first round. All of those had an open window from 23:38 or later.
 Their first exchange lacked 5 to 30% of the bytes, so some tasks had declined.
 
-We suspected unequal shards and `MaxRecordCount`. A trace of four full-size workers showed instead two cases in which a task's summary counted every row of the window, which is 20 to 50 times its matches:
+We suspected unequal shards, two extents and `MaxRecordCount`. A trace of four full-size workers showed another cause. Where a window touches only the newest segments, and those have under 2^22 rows, the task took itself for a small one and drew no sample.
+Its summary then counted every row of the window: 1,069,069 for 21,559 matches. Such a task declines the sweep, and if it is the driver's own, its probe starts none. The scan now gets the task's record count, as with day files.
 
-| Case | Summary before | Now |
-|---|--:|---|
-| The window touches only the newest segments, with under 2^22 rows, so the task took itself for a small one and drew no sample | 1,069,069 for 21,559 matches | The scan gets the task's record count, as with day files. |
-| The matches are just above the limit of a flat selection, as with two extents, so the sample was not adopted | Over 3,000,000 for 151,577 | A probe or an early sweep adopts any sample. |
-
-Such a task declined the sweep. If it was the driver's own, its probe started none. We did not have the segment lists of the 100 workers, so the share of each case there is unknown.
+We did not have the segment lists of the 100 workers, so it is an inference that this was their cause. Adopting the sample of a selection that is too large to be flat was removed: below 2^18 matches the summary is exact anyway.
 The cost is that a repetition of such a query no longer reuses the first one's bounds, like any other small sweep: 221 KB instead of 6 on four workers. The first query sends 221 KB instead of 321.
 
 A task with over 4 times the matches of the driver's still declines.

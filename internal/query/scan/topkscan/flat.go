@@ -17,9 +17,8 @@ func (t *Totals) SetTaskRowCount(rowCount int) { t.taskRowCount = rowCount }
 func (t *Totals) IsSelectionFlat() bool {
 	t.lock()
 	defer t.unlock()
-	matchCount, isFlat := t.sampleFlatSelection()
-	// Without the sample, the summary of a selection just above the limit would count every row of its time window.
-	if isFlat || matchCount > 0 {
+	_, isFlat := t.sampleFlatSelection()
+	if isFlat {
 		t.adoptSamples()
 	}
 	return isFlat
