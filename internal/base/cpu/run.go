@@ -17,6 +17,12 @@ func getJob(ctx context.Context) *Job {
 	return job
 }
 
+// IsSpeculative reports whether the job of ctx runs only on idle cores. Such a job must hold no lock that other queries wait for.
+func IsSpeculative(ctx context.Context) bool {
+	job := getJob(ctx)
+	return job != nil && job.isSpeculative.Load()
+}
+
 // Run calls work on a core of the job's scheduler, with a context for ForEach, Yield and Block.
 // It returns the error of work, or that of ctx if it ends before a core is free.
 // Inside another Run it only calls work, since the goroutine already holds a core.

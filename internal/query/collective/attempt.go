@@ -231,6 +231,7 @@ func (g *gathering) acceptAttempt(child *childState, winner *attempt) {
 		g.stats.Profile = mergeProfiles(g.stats.Profile, result.stats.Profile, winner != child.attempts[0])
 	}
 	if winner.calls[0].request.isDuplicate {
+		g.node.lostDuplicates.recordWin(child.attempts[0].calls[0].worker)
 		g.stats.OvertakenWorkers = computeUnion(g.stats.OvertakenWorkers, child.attempts[0].listPendingWorkers())
 		return
 	}

@@ -68,14 +68,15 @@ type Config struct {
 
 // Node is one worker's part in collectives: leaf, aggregator, relay, verifier and root.
 type Node struct {
-	config   Config
-	sessions *sessionTable
-	queries  *queryCounter
-	detector *liveness.Detector
-	ledger   *Ledger
-	distance zoneDistance
-	standby  standbySampler
-	lateness latenessTable
+	config         Config
+	sessions       *sessionTable
+	queries        *queryCounter
+	detector       *liveness.Detector
+	ledger         *Ledger
+	distance       zoneDistance
+	standby        standbySampler
+	lateness       latenessTable
+	lostDuplicates lossTable
 	// hasSilentZone is the result of the last Root.checkZones.
 	hasSilentZone atomic.Bool
 

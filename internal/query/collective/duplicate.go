@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -40,6 +41,8 @@ const (
 	maxDuplicateConcurrency = 2
 	// A worker refuses duplicates while queries hold over 1/duplicateMemoryDivisor of what one query may reserve.
 	duplicateMemoryDivisor = 4
+	// canceledDuplicateTimeout is how long a canceled duplicate may wait for an idle core.
+	canceledDuplicateTimeout = 250 * time.Millisecond
 )
 
 // hasIdleCapacity reports whether the round may have duplicates. A positive epoch follows a round that has failed, usually for lack of memory.
@@ -74,6 +77,9 @@ func (g *gathering) startFirstDuplicates(ctx context.Context) {
 		child.duplicate.relativeSize = max(1, float64(child.list.coverage.recordCount)/float64(medianCount))
 		if g.envelope.duplicateMode == TiedDuplicates || g.node.lateness.isUsuallyLate(child.attempts[0].calls[0].worker) {
 			g.maybeStartDuplicate(ctx, child)
+		}
+		if child.duplicate.relativeSize > duplicateFactor {
+			g.maybeDuplicateOnSlowWorkers(ctx, child)
 		}
 	})
 }
@@ -112,27 +118,29 @@ func (g *gathering) duplicateLateChildren(ctx context.Context) {
 
 // maybeStartDuplicate uses the first other copies that are not avoided, unless the child already has a duplicate or a second attempt.
 func (g *gathering) maybeStartDuplicate(ctx context.Context, child *childState) {
-	if child.duplicate.cancel != nil || len(child.attempts) > 1 {
-		return
-	}
-	// The root knows only the queries of one coordinator, but those of all reach this node.
-	if g.node.sessions.countUsed() > maxDuplicateConcurrency {
+	if !g.canDuplicate(child) {
 		return
 	}
 	for attemptIndex := 1; attemptIndex < child.attemptCount; attemptIndex++ {
-		calls := child.listCalls(attemptIndex)
-		if slices.ContainsFunc(calls, g.isAvoidedCall) {
-			continue
+		if calls := child.listCalls(attemptIndex); !slices.ContainsFunc(calls, g.isAvoidedCall) {
+			g.startDuplicate(ctx, child, calls)
+			return
 		}
-		for index := range calls {
-			calls[index].request.isDuplicate = true
-		}
-		duplicateContext, cancel := context.WithCancel(ctx)
-		child.duplicate.cancel = cancel
-		g.stats.DuplicateCount++
-		g.startCalls(duplicateContext, child, newAttempt(calls), 0)
-		return
 	}
+}
+
+func (g *gathering) canDuplicate(child *childState) bool {
+	// The root knows only the queries of one coordinator, but those of all reach this node.
+	return child.duplicate.cancel == nil && len(child.attempts) == 1 && g.node.sessions.countUsed() <= maxDuplicateConcurrency
+}
+
+func (g *gathering) startDuplicate(ctx context.Context, child *childState, calls []call) {
+	for index := range calls {
+		calls[index].request.isDuplicate = true
+	}
+	ctx, child.duplicate.cancel = context.WithCancel(ctx)
+	g.stats.DuplicateCount++
+	g.startCalls(ctx, child, newAttempt(calls), 0)
 }
 
 // duplicateTable holds what the duplicates of one query use on one node. The zero duplicateTable is ready for use.
@@ -145,6 +153,21 @@ type duplicateTable struct {
 }
 
 var errNoMemoryForDuplicate = errcode.New(errcode.Overloaded, "the worker's queries hold too much memory for a duplicate task")
+
+// promoteAfterCancellation promotes job canceledDuplicateTimeout after ctx has ended, unless stop is called first. Some passes of a scan
+// ignore a cancellation, and would keep their memory for as long as other queries want every core.
+func promoteAfterCancellation(ctx context.Context, job *cpu.Job) (stop func()) {
+	running, finish := context.WithCancel(context.Background())
+	stopWaiting := context.AfterFunc(ctx, func() {
+		if clock.Sleep(running, canceledDuplicateTimeout) == nil {
+			job.Promote()
+		}
+	})
+	return func() {
+		stopWaiting()
+		finish()
+	}
+}
 
 // acquireResources returns the job that serves request, and an empty reservation for it.
 func (s *Session) acquireResources(request *request, config *Config) (*cpu.Job, *memory.Reservation, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -153,6 +154,71 @@ func TestDuplicateUsesTheThirdCopyIfTheSecondIsAvoided(t *testing.T) {
 		c.setTaskTime(3, 20*extentTime)
 		stats, _ := c.requireRound("wide")
 		require.Equal(t, []snapshot.WorkerID{3}, stats.OvertakenWorkers)
+	})
+}
+
+func TestAvoidedWorkerOvertakesTheSlowerWorkerThatHasItsExtent(t *testing.T) {
+	for _, topology := range topologies {
+		runWithDuplicates(t, 25, LateDuplicates, func(t *testing.T, c *duplicateCluster) {
+			c.health.Avoided = []snapshot.WorkerID{6}
+			c.setTaskTime(6, 3*extentTime)
+			c.setTaskTime(7, 6*extentTime)
+			for range maxLossCount + 1 {
+				stats, _ := c.requireRound(topology)
+				require.Contains(t, stats.OvertakenWorkers, snapshot.WorkerID(7), topology)
+				require.Zero(t, stats.HedgeCount, topology)
+			}
+		})
+	}
+}
+
+func TestDuplicateOnAFaultyAvoidedWorkerDelaysNoRound(t *testing.T) {
+	for name, injectFault := range map[string]func(*duplicateCluster){
+		"pause": func(c *duplicateCluster) { c.network.Pause("w6") },
+		"crash": func(c *duplicateCluster) { c.network.Crash("w6") },
+		"slow":  func(c *duplicateCluster) { c.setTaskTime(6, 20*extentTime) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithDuplicates(t, 25, LateDuplicates, func(t *testing.T, c *duplicateCluster) {
+				injectFault(c)
+				c.setTaskTime(7, 2*extentTime)
+				c.health.Avoided, c.health.Down = []snapshot.WorkerID{6}, []snapshot.WorkerID{6}
+				stats, elapsedIfDown := c.requireRound("wide")
+				require.Zero(t, stats.DuplicateCount)
+				c.health.Down = nil
+				var duplicateCount uint64
+				for range 2 * lossRetryInterval {
+					stats, elapsed := c.requireRound("wide")
+					duplicateCount += stats.DuplicateCount
+					require.LessOrEqual(t, elapsed, elapsedIfDown+testMorselTime)
+					require.Empty(t, slices.Concat(stats.Suspects, stats.FailedWorkers, stats.CancelingWorkers))
+					require.False(t, stats.HasLostReports)
+				}
+				require.EqualValues(t, maxLossCount+2, duplicateCount)
+			})
+		})
+	}
+}
+
+func TestCanceledDuplicateEndsWhileAQueryWantsEveryCore(t *testing.T) {
+	runWithDuplicates(t, 8, LateDuplicates, func(t *testing.T, c *duplicateCluster) {
+		var heavyJob sync.WaitGroup
+		defer heavyJob.Wait()
+		heavyContext, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var hasEnded atomic.Bool
+		c.workers[4].beforeTask = func(ctx context.Context, _ []snapshot.BatchRange) {
+			heavyJob.Go(func() {
+				_ = c.workers[4].node.config.Cores.NewJob().Run(heavyContext, func(ctx context.Context) error { return c.compute(ctx, time.Minute) })
+			})
+			hasEnded.Store(c.compute(context.WithoutCancel(ctx), extentTime) == nil)
+		}
+		c.parts = c.parts[:4]
+		c.setTaskTime(3, 3*extentTime)
+		c.requireRound("wide")
+		require.False(t, hasEnded.Load())
+		time.Sleep(2 * canceledDuplicateTimeout)
+		require.True(t, hasEnded.Load())
 	})
 }
 

@@ -54,6 +54,8 @@ type envelope struct {
 	timeout time.Duration
 	// avoided lists the workers that take no role that another can take.
 	avoided []snapshot.WorkerID
+	// slow lists those of avoided that may still get duplicates. It is empty if duplicateMode is NoDuplicates.
+	slow []snapshot.WorkerID
 	// concurrency is the number of queries that the root is running.
 	concurrency int
 	// isHedged states that the request is a hedge, or lies below one.
@@ -118,6 +120,9 @@ func (r *request) encode() []byte {
 		writer.PutUint(uint64(r.directory))
 		writer.PutUint(uint64(r.timeout))
 		wire.PutList(writer, r.avoided)
+		if r.duplicateMode != NoDuplicates {
+			wire.PutList(writer, r.slow)
+		}
 		writer.PutCount(r.concurrency)
 		writer.PutBool(r.isNarrow)
 		writer.PutCount(r.column)
@@ -161,6 +166,9 @@ func decodeRequest(encoded []byte) (*request, error) {
 		r.recipient, r.directory = snapshot.WorkerID(reader.ReadUint()), uint32(reader.ReadUint())
 		r.timeout = time.Duration(reader.ReadUint())
 		r.avoided = wire.ReadList[snapshot.WorkerID](reader)
+		if r.duplicateMode != NoDuplicates {
+			r.slow = wire.ReadList[snapshot.WorkerID](reader)
+		}
 		r.concurrency, r.isNarrow = int(reader.ReadUint()), reader.ReadBool()
 		r.column, r.pieceCount, r.index = int(reader.ReadUint()), int(reader.ReadUint()), int(reader.ReadUint())
 		if r.pieceCount > 0 {

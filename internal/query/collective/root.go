@@ -161,6 +161,9 @@ func (r *Root) gatherRound(
 		down := r.listDownWorkers()
 		isolatedCount := r.countIsolated()
 		tasks, shared.avoided = r.assignParts(parts)
+		if shared.duplicateMode != NoDuplicates {
+			shared.slow = slices.DeleteFunc(slices.Clone(shared.avoided), func(worker snapshot.WorkerID) bool { return slices.Contains(down, worker) })
+		}
 		p := r.node.newParent(r.session, r.directory, shared)
 		p.arrivalTime, p.deadline, p.envelope.root = startTime, r.deadline, p.self
 		p.zoneRoundTrip = r.node.distance.getRoundTrip(r.directory, down)

@@ -25,6 +25,9 @@ func (n *Node) serveLeaf(ctx context.Context, session *Session, job *cpu.Job, re
 	if len(request.list.tasks) != 1 {
 		return nil, fmt.Errorf("leaf request has %d tasks, expected 1", len(request.list.tasks))
 	}
+	if request.isDuplicate {
+		defer promoteAfterCancellation(ctx, job)()
+	}
 	key := request.formatResultKey()
 	result, unpin, err := loadSharedValue(ctx, &session.leafResults, key, request.isLocal, func(ctx context.Context) (reply, func(), error) {
 		startTime, retained := time.Now(), session.newReservation()

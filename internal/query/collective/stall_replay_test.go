@@ -32,6 +32,9 @@ var (
 	replaySigma      = flag.Float64("replay.sigma", 0.7, "standard deviation of the logarithm of a stall's duration")
 	replayVerifiers  = flag.Int("replay.verifiers", 0, "if positive, the second round is an exchange with this many verifiers per column")
 	replayChangeRate = flag.Float64("replay.change-rate", 0, "probability that a machine gets a new steal share before a query")
+	replayBusyShare  = flag.Float64("replay.busy-share", 0, "share of the machines whose steal share is drawn from 50 to 70%")
+	replayAvoided    = flag.Int("replay.avoided", 0, "number of avoided workers, drawn from those whose steal share exceeds 50%")
+	replayAreDown    = flag.Bool("replay.down", false, "report the avoided workers as down, so that they get no duplicates")
 	replaySeed       = flag.Uint64("replay.seed", 1, "seed of the machines and their stalls")
 )
 
@@ -112,11 +115,15 @@ type replayCluster struct {
 	directory    *Directory
 	parts        []Part
 	cores        []*stallingCore
+	health       Health
 	messageCount atomic.Int64
 }
 
 // drawStealShare has a median of 8%, exceeds 35% for a tenth of the machines, and is at most 67%.
 func drawStealShare(random *rand.Rand) float64 {
+	if *replayBusyShare > 0 && random.Float64() < *replayBusyShare {
+		return 0.5 + 0.2*random.Float64()
+	}
 	for {
 		if share := 0.084 * math.Exp(1.3*random.NormFloat64()); share <= 0.67 {
 			return share
@@ -161,6 +168,15 @@ func newReplayCluster(t *testing.T) *replayCluster {
 			part.Replicas = append(part.Replicas, snapshot.WorkerID((index+copyIndex*(replayWorkerCount/3))%replayWorkerCount))
 		}
 		c.cores, c.parts = append(c.cores, core), append(c.parts, part)
+	}
+	c.health.IsProfiled = true
+	for _, index := range rand.New(rand.NewPCG(*replaySeed, 0)).Perm(replayWorkerCount) {
+		if c.cores[index].stealShare > 0.5 && len(c.health.Avoided) < *replayAvoided {
+			c.health.Avoided = append(c.health.Avoided, snapshot.WorkerID(index))
+		}
+	}
+	if *replayAreDown {
+		c.health.Down = c.health.Avoided
 	}
 	t.Cleanup(network.Close)
 	return c
@@ -225,7 +241,7 @@ func (c *replayCluster) runRound(ctx context.Context, root *Root, round byte) (s
 func (c *replayCluster) runQuery(t *testing.T, account Account, samples replaySamples) {
 	ctx, startTime := WithOrigin(t.Context(), Origin{Account: account}), time.Now()
 	initialBusyTime, initialMessageCount := c.getBusyTime(), c.messageCount.Load()
-	root := c.root.StartQuery(c.directory, Health{IsProfiled: true}, startTime.Add(time.Minute))
+	root := c.root.StartQuery(c.directory, c.health, startTime.Add(time.Minute))
 	defer root.Close()
 	var total Stats
 	for round := range byte(1 + min(*replayTask, 1)) {

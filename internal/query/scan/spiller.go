@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
@@ -28,8 +29,14 @@ func NewSpiller(store ScratchStore) *Spiller {
 	return &Spiller{Store: store, lock: make(chan struct{}, 1)}
 }
 
+var errSpeculativeSpill = errcode.New(errcode.Overloaded, "the worker has too little spare memory for a duplicate task")
+
 // RunExclusively calls run once no other such call of the worker is in progress. It returns the error of ctx if that ends first.
+// It refuses a speculative job, which would hold the lock for as long as other queries want every core.
 func (s *Spiller) RunExclusively(ctx context.Context, run func() error) (err error) {
+	if cpu.IsSpeculative(ctx) {
+		return errSpeculativeSpill
+	}
 	cpu.Block(ctx, func() {
 		select {
 		case s.lock <- struct{}{}:
