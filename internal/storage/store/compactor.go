@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -23,13 +25,23 @@ func (s *Store) scheduleCompaction(r *replica) {
 	s.wakeups.Notify()
 }
 
-// runCompactor starts the tasks of the pending replicas, newest extent first. It sets no timer while none is pending.
+// compareVisitOrder orders the replicas with a blocked merge first, by mergeWaitStart, so that none is starved of a slot.
+// The others follow, newest extent first.
+func compareVisitOrder(a, b *replica) int {
+	order := a.mergeWaitStart.Compare(b.mergeWaitStart)
+	if a.mergeWaitStart.IsZero() || b.mergeWaitStart.IsZero() {
+		order = -order
+	}
+	return cmp.Or(order, cmp.Compare(b.extent, a.extent))
+}
+
+// runCompactor starts the tasks of the pending replicas. It sets no timer while none is pending.
 func (s *Store) runCompactor(ctx context.Context) {
 	for ctx.Err() == nil {
-		replicas := panics.CallLocked(s.mu.RLocker(), func() []*replica { return sortReplicas(s.pending) })
+		replicas := panics.CallLocked(s.mu.RLocker(), func() []*replica { return slices.SortedFunc(maps.Values(s.pending), compareVisitOrder) })
 		var dueTimes []time.Time
 		getFreeBytes := sync.OnceValue(s.getFreeBytes)
-		for _, r := range slices.Backward(replicas) {
+		for _, r := range replicas {
 			if dueTime := s.visitReplica(r, getFreeBytes); !dueTime.IsZero() {
 				dueTimes = append(dueTimes, dueTime)
 			}
@@ -73,7 +85,15 @@ func (r *replica) startTasksLocked(now time.Time, getFreeBytes func() int64) tim
 	indexTime, isIndexBlocked := r.startBuildsLocked(now)
 	merge, isMergeBlocked := r.planMergeLocked(now, getFreeBytes)
 	for r.maybeStartLocked(merge) {
+		if merge.kind == diskMergeTask {
+			r.mergeWaitStart = time.Time{}
+		}
 		merge, isMergeBlocked = r.planMergeLocked(now, getFreeBytes)
+	}
+	if isMergeBlocked {
+		r.mergeWaitStart = cmp.Or(r.mergeWaitStart, now)
+	} else {
+		r.mergeWaitStart = time.Time{}
 	}
 	isActive := r.isActiveLocked(now)
 	// The slot is read once. If another copy's cleanup ended between two reads, this copy would be neither cleaned up nor visited again.

@@ -45,7 +45,9 @@ func (s *Store) SetMergeSource(extent snapshot.ExtentID, source MergeSource) {
 	if r := s.findReplica(extent); r != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.mergeSource = source
+		if !r.hasFetchFailed {
+			r.mergeSource = source
+		}
 	}
 }
 
@@ -83,7 +85,7 @@ func (r *replica) newFetchTaskLocked() *task {
 		}
 		if err != nil && t.ctx.Err() == nil {
 			r.store.config.Logger.Debug("merging locally", "extent", r.extent, "cause", err)
-			r.store.SetMergeSource(r.extent, nil)
+			panics.RunLocked(&r.mu, func() { r.mergeSource, r.hasFetchFailed = nil, true })
 		}
 		return nil // The local merge follows at once, and meets any error of this worker's own disk again.
 	}}
@@ -101,13 +103,21 @@ func (r *replica) waitForMergedFile(t *task, source MergeSource) (FileSummary, e
 		if index := slices.IndexFunc(list.Files, func(file FileSummary) bool { return r.maybeClaimSpan(t, file.Range.Span) }); index >= 0 {
 			return list.Files[index], nil
 		}
-		if !list.IsPending {
+		if !list.IsPending || slices.ContainsFunc(list.Files, r.isMisaligned) {
 			return FileSummary{}, errNoMergedFile
 		}
 		if err := clock.Sleep(ctx, fetchPollInterval); err != nil {
 			return FileSummary{}, err
 		}
 	}
+}
+
+// isMisaligned reports whether file has batches that wait for a fetch, but splits a part. Parts only grow, so it will never fit.
+func (r *replica) isMisaligned(file FileSummary) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	parts := findParts(r.parts, file.Range.Span)
+	return slices.ContainsFunc(parts, (*part).isLogged) && (parts[0].Start < file.Range.Start || getPartsEnd(parts) > file.Range.End)
 }
 
 // maybeClaimSpan gives span to t if a file with that span would replace whole parts, as the result of a local merge does.

@@ -52,6 +52,10 @@ type replica struct {
 	appendRate   rateMeter
 	// prebuiltInterval is a decaying maximum of the time before the appends of prebuilt batches. It is 0 after any other append.
 	prebuiltInterval time.Duration
+	// mergeWaitStart is the time since which the copy's next merge has been blocked, or zero. Only the compactor's goroutine uses it.
+	mergeWaitStart time.Time
+	// hasFetchFailed is never reset, so that the source delays the copy by at most one fetchTimeout.
+	hasFetchFailed bool
 	// mergeSource is nil if the copy does its own merges.
 	mergeSource    MergeSource
 	repairProgress repairProgress
