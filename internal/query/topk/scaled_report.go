@@ -16,6 +16,8 @@ import (
 type SortedSource interface {
 	// MaybeOpenSortedKeys returns lists whose counts add up to the totals. They are valid for one round, on one goroutine.
 	MaybeOpenSortedKeys() (lists []SortedKeys, isOpen bool)
+	// MaybeOpenDictionaries returns the keys of those lists with arbitrary counts, and so need not apply a filter.
+	MaybeOpenDictionaries() (lists []SortedKeys, isOpen bool)
 	// GetParallelism returns the number of cores that ForEach may use, at least 1.
 	GetParallelism() int
 	// ForEach calls run with each index in [0, count), on those cores.
@@ -71,8 +73,8 @@ func (o *Operator) maybeOpenScans(source SortedSource, ranges []keyhash.Range) (
 	// A probe tests the whole hash space before the search spends any time on it.
 	const probedPieceCount = 64
 	whole := &scaledScan{scaler: o.Scale.newScaler()}
-	if whole.lists, isAccepted = source.MaybeOpenSortedKeys(); !isAccepted || o.IsProbe {
-		return nil, isAccepted && whole.areKeysEven(o.Range, probedPieceCount)
+	if whole.lists, isAccepted = source.MaybeOpenDictionaries(); !isAccepted || o.IsProbe {
+		return nil, isAccepted && whole.areKeysEven(o.Range, probedPieceCount) && !whole.areKeysClustered(probedPieceCount)
 	}
 	if !whole.areKeysEven(o.Range, 1) {
 		return nil, false

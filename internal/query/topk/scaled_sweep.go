@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 // A task stores its numbers in order, but has to sort their hashes, in several passes if they exceed its memory. Hashed and
@@ -25,7 +26,7 @@ func isScaleUnsuitable(err error) bool {
 
 // sweepInKeyOrder is sweepWithPilot with a KeyScale. It changes only best, unless it proves the answer.
 func (s *search) sweepInKeyOrder(ctx context.Context) (bool, error) {
-	if s.IsWeighted || s.Format.IsText || !s.isLarge() || s.scale.IsSet() {
+	if s.IsWeighted || s.Format.IsText || !s.isLarge() {
 		return false, nil
 	}
 	scaled := s.newSubsearch()
@@ -48,19 +49,60 @@ func (s *search) sweepInKeyOrder(ctx context.Context) (bool, error) {
 	return isProven, err
 }
 
-// findKeyScale returns the smallest and the largest key.
+// findKeyScale returns the smallest and the largest key, or the zero KeyScale if the keys next to them are clustered.
+// Unlike a probe, this sample also shows collisions between keys of different tasks.
 func (s *search) findKeyScale(ctx context.Context) (KeyScale, error) {
-	var ends [2]int64
+	const sampledKeyCount = 64
+	var ends [2][]int64
+	rounds, ctx := panics.NewErrorGroupWithContext(ctx)
 	for index := range ends {
 		pager := s.newSubsearch()
 		pager.Order.LargestKeyFirst = index == 1
-		page, err := pager.requestPage(ctx, "key range", Request{MergeLimit: 1})
-		if err != nil || len(page) == 0 {
-			return KeyScale{}, err
-		}
-		ends[index] = page[0].Item.key.Int()
+		rounds.Go(func() error {
+			page, err := pager.requestPage(ctx, "key range", Request{MergeLimit: sampledKeyCount})
+			for _, entry := range page {
+				ends[index] = append(ends[index], entry.Item.key.Int())
+			}
+			return err
+		})
 	}
-	return KeyScale{Min: ends[0], Max: ends[1]}, nil
+	if err := rounds.Wait(); err != nil || min(len(ends[0]), len(ends[1])) < 2 {
+		return KeyScale{}, err
+	}
+	scale := KeyScale{Min: ends[0][0], Max: ends[1][0]}
+	scaler, sample := scale.newScaler(), collisionSample{}
+	for _, keys := range ends {
+		sample.addKeys(&scaler, keys)
+	}
+	if sample.isClustered(s.summary.RecordCount) {
+		return KeyScale{}, nil
+	}
+	return scale, nil
+}
+
+// checkAdoptedScale discards the scale of an earlier search if the key range has changed and the hash of one of its ends is a candidate.
+// All keys beyond that end share the hash, so its verification would send them all.
+func (s *search) checkAdoptedScale(ctx context.Context) (bool, error) {
+	if !s.scale.IsSet() {
+		return false, nil
+	}
+	scaler := s.scale.newScaler()
+	lastPrefix := getPrefix(scaler.hashKey(s.scale.Max), s.bounds.bitCount)
+	if !slices.ContainsFunc(s.bounds.candidates, func(c candidate) bool { return c.prefix == 0 || c.prefix == lastPrefix }) {
+		return false, nil
+	}
+	scale, err := s.findKeyScale(ctx)
+	if err == nil && scale != s.scale {
+		s.discardScale()
+	}
+	return false, err
+}
+
+// discardScale returns to the usual hashes, and forgets the bounds that refer to scaled ones.
+func (s *search) discardScale() {
+	if s.scale.IsSet() {
+		s.scale, s.bounds, s.verified = KeyScale{}, Bounds{bitCount: keyhash.Bits, residual: math.MaxUint64}, map[uint64]bool{}
+	}
 }
 
 // applyScale returns request for the hashes of the search.

@@ -88,6 +88,8 @@ func newSortedSource(random *rand.Rand, source *memorySource) *sortedSource {
 
 func (s *sortedSource) MaybeOpenSortedKeys() ([]SortedKeys, bool) { return s.lists, true }
 
+func (s *sortedSource) MaybeOpenDictionaries() ([]SortedKeys, bool) { return s.lists, true }
+
 func (s *sortedSource) GetParallelism() int { return s.parallelism }
 
 func (s *sortedSource) ForEach(count int, run func(index int)) {

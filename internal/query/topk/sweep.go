@@ -49,6 +49,8 @@ func (s *search) sweep(ctx context.Context) (bool, error) {
 	if err := s.verify(ctx, s.listLeaders()); err != nil || s.isProven() {
 		return true, err
 	}
+	// An Update has the scale of an earlier snapshot, whose ends may no longer enclose the keys.
+	s.discardScale()
 	if isProven, err := s.sweepInKeyOrder(ctx); err != nil || isProven {
 		return true, err
 	}

@@ -30,7 +30,7 @@ func (s *search) update(ctx context.Context, bounds *Bounds, increase uint64) (R
 		}
 		return false, nil
 	}
-	result, err := s.runSteps(ctx, s.findHeavyHitters, s.findNullSums, adoptBounds, s.verifySurvivors, s.sweep, s.shuffle)
+	result, err := s.runSteps(ctx, s.findHeavyHitters, s.findNullSums, adoptBounds, s.checkAdoptedScale, s.verifySurvivors, s.sweep, s.shuffle)
 	if s.scale.IsSet() && isScaleUnsuitable(err) {
 		return newSearch(s.cluster, s.Query, s.limits).run(ctx)
 	}

@@ -16,7 +16,7 @@ var _ topk.SortedSource = (*Totals)(nil)
 func (t *Totals) MaybeOpenSortedKeys() (lists []topk.SortedKeys, isOpen bool) {
 	t.lock()
 	defer t.unlock()
-	if slices.ContainsFunc(t.parts, func(part *totalsPart) bool { return part.weight != nil || part.key.IsText() }) {
+	if !t.isCountOfNumbers() {
 		return nil, false
 	}
 	t.forEachPart(func(index int) {
@@ -36,6 +36,23 @@ func (t *Totals) MaybeOpenSortedKeys() (lists []topk.SortedKeys, isOpen bool) {
 	return lists, true
 }
 
+// MaybeOpenDictionaries implements topk.SortedSource. It reads no row.
+func (t *Totals) MaybeOpenDictionaries() (lists []topk.SortedKeys, isOpen bool) {
+	t.lock()
+	defer t.unlock()
+	if !t.isCountOfNumbers() {
+		return nil, false
+	}
+	for _, part := range t.parts {
+		lists = append(lists, &sortedKeys{ctx: t.ctx, key: part.key, omitsCounts: true})
+	}
+	return lists, true
+}
+
+func (t *Totals) isCountOfNumbers() bool {
+	return !slices.ContainsFunc(t.parts, func(part *totalsPart) bool { return part.weight != nil || part.key.IsText() })
+}
+
 // GetParallelism implements topk.SortedSource.
 func (t *Totals) GetParallelism() int { return t.parallelism }
 
@@ -48,8 +65,10 @@ type sortedKeys struct {
 	key *segment.Column
 	// selected is nil if the counts are the stored ones.
 	selected *selectedCounts
-	numbers  [bitpack.BlockSize]int64
-	counts   [bitpack.BlockSize]uint32
+	// omitsCounts leaves all counts 0.
+	omitsCounts bool
+	numbers     [bitpack.BlockSize]int64
+	counts      [bitpack.BlockSize]uint32
 }
 
 // CountKeys implements topk.SortedKeys.
@@ -69,10 +88,10 @@ func (k *sortedKeys) ReadBlock(code int) ([]int64, []uint32) {
 	}
 	length := min(k.key.DistinctCount-block*bitpack.BlockSize, bitpack.BlockSize)
 	k.key.DecodeNumbers(block*bitpack.BlockSize, k.numbers[:length])
-	if k.selected == nil {
-		k.key.ReadCounts(block, &k.counts)
-	} else {
+	if k.selected != nil {
 		k.selected.readCounts(block, &k.counts)
+	} else if !k.omitsCounts {
+		k.key.ReadCounts(block, &k.counts)
 	}
 	return k.numbers[offset:length], k.counts[offset:length]
 }

@@ -59,4 +59,11 @@ func TestSortedKeysNeedMemoryForTheCountsOfAFilter(t *testing.T) {
 	defer totals.Close()
 	_, isOpen := totals.MaybeOpenSortedKeys()
 	require.False(t, isOpen)
+
+	// A probe counts no row, so it needs no such memory.
+	dictionaries, isOpen := totals.MaybeOpenDictionaries()
+	require.True(t, isOpen)
+	keys, counts := dictionaries[0].ReadBlock(0)
+	require.IsIncreasing(t, keys)
+	require.Zero(t, counts[0])
 }
