@@ -83,7 +83,7 @@ I had planned splitters from a sample. They would serve any distribution, but th
 | No task has over twice its share of keys, plus 256, in one of 64 ranges, or in the range of a request | It declines, and the sweep starts again with hashes. | `TestUnevenKeysAreDeclined`, `TestNearUniformNumbersAreSweptInKeyOrder` |
 | The counts of a filter fit in memory | The same | `TestSortedKeysNeedMemoryForTheCountsOfAFilter` |
 | The pilot's bound, which is no longer from a random sample, is neither too high nor far too low | The proof fails, or the survivors exceed a limit. The same follows. | `TestScaledSweepMatchesNaiveTwin` |
-| Keys rarely share a hash | They cost a verification, as with any collision. | The same, with clustered keys |
+| Neighboring keys rarely share a hash, in a sample | The sweep uses hashes. Collisions outside the sample cost a verification. | `TestClusteredKeysAreNotSweptInKeyOrder` |
 
 Two slices run at once where each is verified by itself, as with 10^9 keys. The second starts when the first has its buckets, so one is verified while the tasks read for the other.
 The second has an exchange lock of its own: sharing one would have kept other queries' exchanges waiting for the whole sweep. That overlap is tested, but **its gain is not measured**.
@@ -106,6 +106,33 @@ Two workers of that size, one thread and 3,400 MiB each, three alternated runs, 
 
 The first version read a request on one core, and would have lost to the windows on a worker with many. A task now divides the request's range among its cores.
 With two threads and 5 x 10^7 records on each of two workers, the mode took 1.9, 1.9 and 2.0 s with hashes, 1.7, 1.8 and 1.9 s on one core, and 1.2, 1.4 and 1.3 s now. More threads were not measured.
+
+### Clustered keys
+
+I had assumed that keys which are even over 64 ranges are even within a hash too. `tenant << 48 | object` is not: [it cost up to 11 times as much](bugs/clustered-keys-in-key-order.md).
+
+| Option | Why, or why not |
+|---|---|
+| More ranges in the probe | A cluster can be narrower than any of them. |
+| Count collisions in the pilot | It sees only the first keys, and a task cannot see that its key collides with another task's. |
+| **The rounds for the ends return 64 keys each** | Those are neighbors among all tasks, and need no further round. The two rounds now run at once. |
+| **The probe merges about 256 dictionary entries at the start of each of its 64 ranges** | It finds clusters between the ends, in about 1 ms. |
+
+A sample may have twice the collisions of a hash function, plus 10. Clusters that both samples miss still cost a verification of their keys, and at worst a second sweep.
+
+Two workers with 4.5 x 10^6 records each over 2^21 keys. The times are the median of three warm queries, in one run of each build:
+
+| Mode of | Hashes only | Key order without the samples | Now |
+|---|---|---|---|
+| Sequential IDs | 428 KB, 127 ms | 403 KB, 70 ms | 404 KB, 75 ms |
+| Hashed IDs | 427 KB, 130 ms | 622 KB, 101 ms | 624 KB, 92 ms |
+| `tenant << 48 \| object` | 426 KB, 135 ms | 4,616 KB, 947 ms | 427 KB, 132 ms |
+| IDs in pairs | 426 KB, 136 ms | 541 KB, 90 ms | 428 KB, 137 ms |
+| Sequential IDs, updated after 8% new records | 136 KB, 141 ms | 118 KB, 252 ms | 124 KB, 57 ms |
+
+The last row is a single query. These pairs had gained by luck; the tester's took twice as long. For the hashed IDs the pilot chose one more bit, as it does for other data with hashes.
+
+With day files, even keys gain as well: 96 to 123 ms against 116 to 165. Uneven ones spend three rounds before the hashes. The probe took 19 to 33 ms of those with a filter, because it counted the matching rows. It now reads only dictionaries, and the rounds take 1 to 4 ms.
 
 ### What stands in the way
 
@@ -141,7 +168,7 @@ The probe and the scale keep no state beyond a query, except for the bounds of a
 | A retry, a hedge, a duplicate | Each request is a pure function of its records. A copy that has not seen the first round lists its matches itself. |
 | A failed or needless early exchange | The planner runs its own, or cancels it: `TestDirectSweepRunsBesideTheFirstRound`, `TestSearchWithAnyProbeMatchesNaiveTwin`. |
 | A retraction, the cutoff, an old snapshot, a late record | These are conditions on rows: `TestSortedKeysEqualNaiveGrouping`, `TestMatchesOfShortWindowsEqualNaiveGrouping`. |
-| A later snapshot that reuses the bounds | They keep their scale. A new key outside it has the hash of the nearer end, and a task that declines causes a new search: `TestScaledSweepMatchesNaiveTwin`. |
+| A later snapshot that reuses the bounds | They keep their scale. A new key outside it has the hash of the nearer end, and a task that declines causes a new search: `TestScaledSweepMatchesNaiveTwin`. A new sweep finds a new scale: `TestUpdateDoesNotVerifyAllKeysBeyondTheScale`. |
 | A changed column, a repair, a restore | A term's bitmap is the decoded page of one immutable segment. Nothing else is cached. |
 | A crash, a full disk | Nothing is written. A sweep in key order needs no scratch file. |
 | The memory budget | The counts of a filter and the buffers of a merge are reserved. A round in key order that is refused falls back to hashes. |

@@ -5,8 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,16 +12,19 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 )
 
-// meteredCluster counts the bytes of the reports that the driver receives.
+// meteredCluster counts the bytes of the keys that the tasks report for verifications in key order.
 type meteredCluster struct {
 	*sortedCluster
-	byteCount atomic.Int64
+	verifiedBytes int
 }
 
 func (c *meteredCluster) RunRound(ctx context.Context, round Round) ([][]byte, error) {
-	reports, err := c.sortedCluster.RunRound(ctx, round)
-	c.byteCount.Add(int64(len(slices.Concat(reports...))))
-	return reports, err
+	if round.Method == "verify in key order" {
+		for _, source := range c.sorted {
+			c.verifiedBytes += len(c.requireReport((&Operator{Request: round.Request}).Report(source)))
+		}
+	}
+	return c.sortedCluster.RunRound(ctx, round)
 }
 
 // runMeteredMode sweeps for the mode of tasks and checks it. With bounds, it is an update by increase.
@@ -82,23 +83,30 @@ func composeInnerKey(rank, keyCount int64) int64 {
 
 func TestUpdateDoesNotVerifyAllKeysBeyondTheScale(t *testing.T) {
 	t.Parallel()
-	const keyCount, addedKeyCount = 1 << 12, 1 << 11
-	for name, test := range map[string]struct{ lastKeyRecordCount, increase int }{
-		"the bounds are too loose":    {0, 12},
-		"the last key is a candidate": {9, 1},
+	const keyCount, addedKeyCount, maxCount = 1 << 12, 1 << 11, 30
+	scale := KeyScale{Max: keyCount}
+	scaler := scale.newScaler()
+	lastKey := candidate{uint64(scaler.hashKey(scale.Max)), maxCount, maxCount}
+	for name, bounds := range map[string]*Bounds{
+		"the bounds are too loose":    {bitCount: keyhash.Bits, scale: scale, residual: maxCount},
+		"the last key is a candidate": {bitCount: keyhash.Bits, scale: scale, residual: maxCount - 2, candidates: []candidate{lastKey}},
 	} {
 		random := rand.New(rand.NewPCG(1, 9))
-		tasks := generateCounts(random, 2, 8*keyCount, func() int64 { return random.Int64N(keyCount) })
-		tasks[0] = append(tasks[0], generateCounts(random, 1, test.lastKeyRecordCount, func() int64 { return keyCount - 1 })[0]...)
-		prior, priorCluster := runMeteredMode(t, tasks, nil, 0)
-		require.True(t, prior.Bounds != nil && prior.Bounds.scale.IsSet(), "%s: %v", name, priorCluster.methods)
-		for key := range int64(addedKeyCount) {
-			tasks[1] = append(tasks[1], generateCounts(random, 1, test.increase, func() int64 { return keyCount + key })[0]...)
+		tasks := make([][]record, 8)
+		appendKey := func(key int64, count int) {
+			for task, added := range generateCounts(random, len(tasks), count, func() int64 { return key }) {
+				tasks[task] = append(tasks[task], added...)
+			}
 		}
-		updated, cluster := runMeteredMode(t, tasks, prior.Bounds, uint64(test.increase))
-		require.NotNil(t, updated.Bounds, "%s: %v", name, cluster.methods)
-		require.NotEqual(t, prior.Bounds.scale, updated.Bounds.scale, "%s: %v", name, cluster.methods)
-		_, fullCluster := runMeteredMode(t, tasks, nil, 0)
-		require.Less(t, cluster.byteCount.Load(), 2*fullCluster.byteCount.Load(), "%s: %s", name, strings.Join(cluster.methods, ", "))
+		for key := range int64(keyCount) {
+			appendKey(key, 1+random.IntN(maxCount-2))
+		}
+		appendKey(scale.Max, maxCount)
+		for key := range int64(addedKeyCount) {
+			appendKey(scale.Max+1+key, 1)
+		}
+		_, cluster := runMeteredMode(t, tasks, bounds, 1)
+		require.Contains(t, cluster.methods, "key range", name)
+		require.Less(t, cluster.verifiedBytes, addedKeyCount, "%s: %v", name, cluster.methods)
 	}
 }
