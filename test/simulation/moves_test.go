@@ -132,6 +132,26 @@ func (c *cluster) auditMoves() error {
 	return nil
 }
 
+// waitForExactCopyCount returns the first status whose workers are assigned exactly as many copies as the extents need.
+// That can be later than auditMoves succeeds: a restarted worker offers the copies whose deletion was not durable, and an extent
+// that lacks a copy keeps those until its repair ends. The manifest omits them while they are incomplete, but the status counts them.
+func (c *cluster) waitForExactCopyCount() (status *catalog.Status) {
+	c.waitUntil(checkReplication, "the surplus copies are removed", func() (err error) {
+		if status, err = c.fetchStatus(); err != nil {
+			return err
+		}
+		copyCount, expectedCount := 0, status.ExtentCount*status.MaxReplicaCount
+		for _, worker := range status.Workers {
+			copyCount += worker.ExtentCount
+		}
+		if copyCount != expectedCount {
+			return fmt.Errorf("the workers are assigned %d copies, expected %d", copyCount, expectedCount)
+		}
+		return nil
+	})
+	return status
+}
+
 // No time passes between the last acknowledgement and the loss, so repair cannot have made the third copy.
 func TestScenarioThreeCopiesSurviveAnyTwoLostDisks(t *testing.T) {
 	if clocktest.DelegateToProcess(t) {
@@ -180,9 +200,7 @@ func TestScenarioRebalanceSurvivesAPowerLossAndALostDiskAtAnyStep(t *testing.T) 
 			c.workers[step%len(c.workers)].wipeDisk()
 			c.heal()
 			c.waitUntil(checkReplication, "the moves end", c.auditMoves)
-			status, err := c.fetchStatus()
-			require.NoError(c.t, err)
-			for _, worker := range status.Workers {
+			for _, worker := range c.waitForExactCopyCount().Workers {
 				require.Less(c.t, worker.ExtentCount, 8, "step %d, worker %s", step, worker.Peer.Name)
 			}
 		})
