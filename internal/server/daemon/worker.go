@@ -151,6 +151,10 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 	}
 	policy := store.DefaultPolicy
 	policy.ScrubInterval = cmp.Or(options.ScrubInterval, policy.ScrubInterval)
+	if options.SharesCore {
+		// All workers preload after the same query, and a process cannot leave shared cores to the queries of the others. See journal/preloading.md.
+		policy.MaxPrefetchedSegments = 0
+	}
 	policy.DayFileDelay, policy.DayFileRows, policy.HasSlimSegments = options.DayFileDelay, options.DayFileRows, options.HasSlimSegments
 	// The buffers come out of the share of the budget that is left for garbage.
 	const directBufferDivisor, maxDirectBufferBytes = 64, 64 << 20
