@@ -9,7 +9,7 @@
 
 The first three need about 24 workers in three zones. The fourth needs the full size, because the tail of a round grows with the number of machines.
 
-A [later run](slow-machine-and-lost-zone.md) repeats the first question and the zone outage beside release 0.3.0.
+A [later run](slow-machine-and-lost-zone.md) repeats the first question and the zone outage beside release 0.3.0, and [another](tail-on-separate-machines.md) the fourth, with a warm second copy and duplicate tasks.
 
 ## The result
 

@@ -72,6 +72,16 @@ On 2 workers with 6 x 10^6 records each, during ingest, `shardstat bench` found 
 A working set that does not fit is no worse off. The month mix on 2 workers with 1.2 x 10^7 records and 256 MiB each read 0 to 4% less than without the copy of hashes, the 15 reuses and the weights.
 Its p50 was 8.4, 7.9 and 7.0 ms against 8.6, 7.1 and 6.8, and its p99 290, 218 and 138 against 309, 252 and 156 (alternated; answers not checked).
 
+With [preloading](preloading.md), at `2cadb307` and on the new seed 8400 for both records and queries, one run each:
+
+| Share | Top-1,000: first copy; second, ms | MB | By bytes: first copy; second, ms | MB |
+|---|---|---|---|---|
+| 0.03 | 35; 52 | 3.9; 9.3 | 14; 39 | 0.4; 6.9 |
+| 0.2 | 36; 49 | 6.2; 9.8 | 16; 26 | 0.8; 1.7 |
+| 1 | 46; 48 | 7.2; 9.4 | 20; 23 | 1.1; 1.1 |
+
+On this seed a top-1,000 misses the 5 MB with every share, and the slowest reads 139 MB.
+
 ## What stands in the way
 
 1. **Capacity.** Times and sizes take 1,100 MB for both copies, and each query needs about 17 MB of them that depend on its window. The hashes, their index and the URL codes are another 1,260 MB,
@@ -81,7 +91,7 @@ Its p50 was 8.4, 7.9 and 7.0 ms against 8.6, 7.1 and 6.8, and its p99 290, 218 a
 3. **A busy customer's top-1,000** takes 50 to 170 ms for a long window, over half of it in the verification of new keys.
 4. **The collector** takes 8% of the CPU time. A cycle follows each 270 MB of allocations and marks for 35 ms, half of it to find the span of each cached page, so about one task in 40 shares its core with one.
    Pages outside the heap would end that, and the 7% that size classes waste, but they need pins, and a missed pin is a wrong answer.
-5. **Reads one at a time.** A query of the mix waited for 18 reads or batches, a top-1,000 for 47, mostly in the searches of dictionaries. A RAM disk hides that.
+5. **Reads one at a time.** A query of the mix waited for 18 reads or batches, a top-1,000 for 47, mostly in the searches of dictionaries. A RAM disk hides that; [preloading](preloading.md) has since removed most of them.
 
 ## Not built
 
