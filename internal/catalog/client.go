@@ -32,7 +32,9 @@ type Client struct {
 
 // NewClient returns a client of the catalog that coordinators, at least one, belong to.
 func NewClient(transport rpc.Transport, coordinators []rpc.Peer) *Client {
-	return &Client{leader: leader.NewClient(transport, coordinators), tables: map[string]*Table{}}
+	client := &Client{leader: leader.NewClient(transport, coordinators), tables: map[string]*Table{}}
+	client.leader.OnPosition = client.tracker.contact.observePosition
+	return client
 }
 
 // GetLeaderClient returns the client that follows the leader, for the procedures of other packages.

@@ -13,10 +13,10 @@ import (
 // leaderLossTimeout is how long a heartbeat is unanswered before the worker's coordinators count as stopped. It exceeds an election.
 const leaderLossTimeout = 5 * time.Second
 
-// leaderContact is what heartbeats have shown of the worker's own coordinators. It tells their successors from a copy of them.
+// leaderContact is what replies have shown of the worker's own coordinators. It tells their successors from a copy of them.
 type leaderContact struct {
 	mu sync.Mutex
-	// leaderID is that of the last reply, and position the highest since the last registration.
+	// leaderID is that of the last heartbeat's reply, and position the highest since the last registration.
 	leaderID RequestID
 	position logposition.Position
 	// pendingSince is the start of the first heartbeat after the last reply, or zero.
@@ -39,16 +39,22 @@ func (c *leaderContact) observeHeartbeat() {
 }
 
 func (c *leaderContact) observeReply(reply *HeartbeatReply) {
+	c.observePosition(reply.Position)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.leaderID, c.pendingSince = reply.LeaderID, time.Time{}
-	if reply.Position.Compare(c.position) > 0 {
-		c.position = reply.Position
+}
+
+func (c *leaderContact) observePosition(position logposition.Position) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if position.Compare(c.position) > 0 {
+		c.position = position
 	}
 }
 
 // checkSuccessor fails unless the sender of announcement is the worker's leader, or continues the coordinators at peers:
-// those have stopped, and the sender's members have left them with every entry that the worker has seen.
+// those have stopped, and the sender's members have left them with every entry that the worker has seen. A missing entry is errcode.SequenceGap.
 func (c *leaderContact) checkSuccessor(announcement *CoordinatorAnnouncement, peers []rpc.Peer) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -62,7 +68,7 @@ func (c *leaderContact) checkSuccessor(announcement *CoordinatorAnnouncement, pe
 	case c.pendingSince.IsZero() || time.Since(c.pendingSince) < leaderLossTimeout:
 		return errcode.New(errcode.Conflict, "the worker has another leader, among the coordinators %v", peers)
 	case !slices.ContainsFunc(announcement.Departures, hasSeenEntries):
-		return errcode.New(errcode.Conflict, "the worker's coordinators %v have committed entries that the moved directories lack", peers)
+		return errcode.New(errcode.SequenceGap, "the worker's coordinators have committed entries that the moved directories lack")
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -30,6 +31,9 @@ const (
 // A slow attempt is not canceled when another coordinator is asked. A paused leader is
 // thus replaced within hedgeDelay of an election, and a busy one gets no duplicate calls.
 type Client struct {
+	// OnPosition, if set before the first call, gets the position of each reply of Procedure.HandleWithPosition before the call returns.
+	OnPosition func(logposition.Position)
+
 	transport rpc.Transport
 
 	mu           sync.Mutex
@@ -215,7 +219,7 @@ func (s *search) maybeStartAttempt(ctx context.Context, index int) bool {
 		defer cancel()
 		result := attempt{index: index}
 		if result.reply, result.err = s.send(attemptContext, peer); result.err == nil {
-			result.reply, result.redirect, result.err = decodeEnvelope(peer, result.reply)
+			result.reply, result.redirect, result.err = s.client.decodeEnvelope(peer, result.reply)
 		}
 		select {
 		case s.results <- result:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -13,6 +14,7 @@ import (
 const (
 	envelopeReply    = iota // The procedure's reply.
 	envelopeRedirect        // The leader's rpc.Peer, which is zero if no leader is known.
+	envelopePosition        // The leader's logposition.Position, and then the procedure's reply.
 )
 
 // Procedure is a method that only the leader serves. Its handler must be idempotent.
@@ -44,6 +46,14 @@ func (p Procedure[Request, Reply]) callLeader(ctx context.Context, client *Clien
 
 // Handle registers a handler that runs serve on the leader and redirects on other coordinators.
 func (p Procedure[Request, Reply]) Handle(mux *rpc.Mux, locate Locator, serve func(context.Context, *Request) (*Reply, error)) {
+	p.HandleWithPosition(mux, locate, nil, serve)
+}
+
+// HandleWithPosition is Handle for a procedure whose reply acknowledges a commit. Unless getPosition is nil,
+// its result after serve is sent to Client.OnPosition. It must return the last applied entry, or zero if that is unknown.
+func (p Procedure[Request, Reply]) HandleWithPosition(
+	mux *rpc.Mux, locate Locator, getPosition func() logposition.Position, serve func(context.Context, *Request) (*Reply, error),
+) {
 	handle := rpc.Procedure[Request, Reply](p).NewHandler(serve)
 	mux.Handle(p.Method, func(ctx context.Context, encoded []byte) ([]byte, error) {
 		caller, request, err := decodeRequest(encoded)
@@ -57,16 +67,48 @@ func (p Procedure[Request, Reply]) Handle(mux *rpc.Mux, locate Locator, serve fu
 		if err != nil {
 			return nil, err
 		}
-		return append([]byte{envelopeReply}, reply...), nil
+		if getPosition == nil {
+			return append([]byte{envelopeReply}, reply...), nil
+		}
+		return encodePositionEnvelope(getPosition(), reply)
 	})
 }
 
-func decodeEnvelope(sender rpc.Peer, envelope []byte) (reply []byte, redirect *rpc.Peer, err error) {
-	if len(envelope) == 0 || envelope[0] > envelopeRedirect {
+func encodePositionEnvelope(position logposition.Position, reply []byte) ([]byte, error) {
+	if position == (logposition.Position{}) {
+		return nil, errcode.New(errcode.CatalogUnavailable, "the coordinator has closed its log before the reply")
+	}
+	writer := &wire.Writer{Buffer: []byte{envelopePosition}}
+	writer.PutUint(position.Generation)
+	writer.PutUint(position.Term)
+	writer.PutUint(position.Index)
+	writer.PutBytes(reply)
+	return writer.Buffer, nil
+}
+
+func (c *Client) decodePositionEnvelope(content []byte) ([]byte, error) {
+	reader := wire.NewReader(content)
+	position := logposition.Position{Generation: reader.ReadUint(), Term: reader.ReadUint(), Index: reader.ReadUint()}
+	reply := reader.ReadBytes()
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	if c.OnPosition != nil {
+		c.OnPosition(position)
+	}
+	return reply, nil
+}
+
+func (c *Client) decodeEnvelope(sender rpc.Peer, envelope []byte) (reply []byte, redirect *rpc.Peer, err error) {
+	if len(envelope) == 0 || envelope[0] > envelopePosition {
 		return nil, nil, fmt.Errorf("reply from coordinator %s: %w", sender.Address, wire.ErrMalformed)
 	}
 	if envelope[0] == envelopeReply {
 		return envelope[1:], nil, nil
+	}
+	if envelope[0] == envelopePosition {
+		reply, err = c.decodePositionEnvelope(envelope[1:])
+		return reply, nil, err
 	}
 	var leader rpc.Peer
 	if err := wire.Unmarshal(envelope[1:], &leader); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/catalog/state"
@@ -19,28 +20,30 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.RegisterProcedure.Handle(mux, s.locateRegistrar, s.registerWorker)
 	catalog.HeartbeatProcedure.Handle(mux, s.LocateLeader, s.answerHeartbeat)
 	catalog.ListAssignmentsProcedure.Handle(mux, s.LocateLeader, s.listAssignments)
-	catalog.ReportCopiesProcedure.Handle(mux, s.LocateLeader, s.reportCopies)
-	catalog.OfferCopiesProcedure.Handle(mux, s.LocateLeader, s.offerCopies)
-	catalog.OpenExtentProcedure.Handle(mux, s.LocateLeader, s.openExtent)
+	catalog.ReportCopiesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.reportCopies)
+	catalog.OfferCopiesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.offerCopies)
+	catalog.OpenExtentProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.openExtent)
 	catalog.ListProbeTargetsProcedure.Handle(mux, s.LocateLeader, s.listProbeTargets)
-	catalog.SealExtentProcedure.Handle(mux, s.LocateLeader, s.sealExtent)
+	catalog.SealExtentProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.sealExtent)
 	streams := &streamLeases{service: s, byKey: map[streamKey]*streamLease{}}
-	catalog.CommitProcedure.Handle(mux, s.LocateLeader, streams.commitGroup)
-	catalog.ListIDsProcedure.Handle(mux, s.LocateLeader, streams.listIDs)
+	catalog.CommitProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, streams.commitGroup)
+	catalog.ListIDsProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, streams.listIDs)
 	catalog.FindPurgedIDsProcedure.Handle(mux, s.LocateLeader, s.findPurgedIDs)
-	catalog.CheckBatchesProcedure.Handle(mux, s.LocateLeader, s.checkBatches)
-	catalog.CreateTableProcedure.Handle(mux, s.LocateLeader, s.createTable)
+	catalog.CheckBatchesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.checkBatches)
+	catalog.CreateTableProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.createTable)
 	catalog.ListTablesProcedure.Handle(mux, s.LocateLeader, s.listTables)
 	catalog.ListLoadsProcedure.Handle(mux, s.LocateLeader, s.listLoads)
 	catalog.ReadLoadFeedProcedure.Handle(mux, s.LocateLeader, s.ReadLoadFeed)
-	catalog.UpdateClaimProcedure.Handle(mux, s.LocateLeader, s.UpdateClaim)
-	catalog.SetLoadTimesProcedure.Handle(mux, s.LocateLeader, s.SetLoadTimes)
-	catalog.UpdateFollowerMarkProcedure.Handle(mux, s.LocateLeader, s.serveFollowerMark)
-	catalog.UpdateFollowerProcedure.Handle(mux, s.LocateLeader, s.serveFollowerUpdate)
+	catalog.UpdateClaimProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.UpdateClaim)
+	catalog.SetLoadTimesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.SetLoadTimes)
+	catalog.UpdateFollowerMarkProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.serveFollowerMark)
+	catalog.UpdateFollowerProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.serveFollowerUpdate)
 	catalog.GetSourceStatusProcedure.Handle(mux, s.LocateLeader, s.GetSourceStatus)
-	catalog.AcceptRejectsProcedure.Handle(mux, s.LocateLeader, s.AcceptRejects)
-	catalog.ReportExpiredTimeProcedure.Handle(mux, s.LocateLeader, s.ReportExpiredTime)
+	catalog.AcceptRejectsProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.AcceptRejects)
+	catalog.ReportExpiredTimeProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.ReportExpiredTime)
 }
+
+func (s *Service) getAppliedPosition() logposition.Position { return s.node.GetAppliedPosition() }
 
 // LocateLeader is the leader.Locator of this coordinator.
 func (s *Service) LocateLeader(caller leader.Caller) (peer rpc.Peer, isSelf bool) {

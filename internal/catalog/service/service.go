@@ -121,7 +121,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	s.registerWorkerProcedures(mux)
 	timesource.ReadProcedure.Handle(mux, s.readOwnClocks)
 	catalog.CheckRestoreProcedure.Handle(mux, s.LocateLeader, s.checkRestoreAttempt)
-	catalog.RecordRefusalProcedure.Handle(mux, s.LocateLeader, s.recordRefusal)
+	catalog.RecordRefusalProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.recordRefusal)
 	listOutdatedWorkersProcedure.Handle(mux, s.LocateLeader, s.listOutdatedWorkers)
 	memberStatusProcedure.Handle(mux, s.getMemberStatus)
 	listHealthProcedure.Handle(mux, s.listHealth)

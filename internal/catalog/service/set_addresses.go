@@ -17,7 +17,22 @@ import (
 const redirectionTimeout = 15 * time.Second
 
 // listOutdatedWorkersProcedure announces the coordinators' addresses, and describes each worker that has not stored them.
-var listOutdatedWorkersProcedure = leader.Procedure[struct{}, []string]{Method: 52}
+var listOutdatedWorkersProcedure = leader.Procedure[struct{}, outdatedWorkers]{Method: 52}
+
+// outdatedWorkers is the reply of listOutdatedWorkersProcedure.
+type outdatedWorkers struct {
+	Descriptions []string `cbor:"1,keyasint,omitempty"`
+	// HasLaterCommits means that a worker has seen a commit that the moved directories lack.
+	HasLaterCommits bool `cbor:"2,keyasint,omitempty"`
+}
+
+func (w *outdatedWorkers) getRemedy() string {
+	if w.HasLaterCommits {
+		return "the moved directories are an outdated copy, and a worker that follows it loses the later batches, so do not restart or remove the workers; " +
+			"stop these coordinators, move the current directories of the stopped previous coordinators instead, and repeat the command"
+	}
+	return "unless this cluster is a copy, start each with the new --join or remove it, and repeat the command"
+}
 
 // SetAddresses is consensus.SetAddresses. After a move of a majority at once, it also fails until every worker has stored
 // the move, because a worker without it cannot tell the quorum of the previous processes from its cluster.
@@ -34,29 +49,31 @@ func SetAddresses(ctx context.Context, transport rpc.Transport, peers []rpc.Peer
 		if err != nil {
 			return fmt.Errorf("the coordinators use the new addresses, but the workers may lack them; repeat the command: %w", err)
 		}
-		if len(*outdated) == 0 {
+		if len(outdated.Descriptions) == 0 {
 			return nil
 		}
 		if time.Now().After(deadline) || clock.Sleep(ctx, announcementInterval) != nil {
 			return errcode.New(errcode.Conflict, "the coordinators use the new addresses, but these workers have not stored them, and would commit to "+
-				"the previous coordinators if those ran:\n%s\nunless this cluster is a copy, start each with the new --join or remove it, and repeat the command",
-				strings.Join(*outdated, "\n"))
+				"the previous coordinators if those ran:\n%s\n%s", strings.Join(outdated.Descriptions, "\n"), outdated.getRemedy())
 		}
 	}
 }
 
-func (s *Service) listOutdatedWorkers(ctx context.Context, _ *struct{}) (*[]string, error) {
+func (s *Service) listOutdatedWorkers(ctx context.Context, _ *struct{}) (*outdatedWorkers, error) {
 	// A new leader may not have applied every registration yet.
 	if err := s.node.WaitForBarrier(ctx); err != nil {
 		return nil, err
 	}
 	results, err := s.announceCoordinators(ctx, nil)
-	var outdated []string
+	var outdated outdatedWorkers
 	for _, result := range results {
+		if errcode.Get(result.err) == errcode.SequenceGap {
+			outdated.HasLaterCommits = true
+		}
 		if result.err != nil {
-			outdated = append(outdated, fmt.Sprintf("%s: %v", result.workerName, result.err))
+			outdated.Descriptions = append(outdated.Descriptions, fmt.Sprintf("%s: %v", result.workerName, result.err))
 		} else if *result.workerEpoch < result.epoch {
-			outdated = append(outdated, result.workerName+": the leader's --join has an address that this command has not named")
+			outdated.Descriptions = append(outdated.Descriptions, result.workerName+": the leader's --join has an address that this command has not named")
 		}
 	}
 	return &outdated, err

@@ -195,3 +195,29 @@ func TestCopyOfARunningClusterGetsNoCommitAfterSetAddresses(t *testing.T) {
 		})
 	}
 }
+
+func TestSetAddressesRefusesACopyThatLacksTheLastAcknowledgedCommit(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		time.Sleep(5 * time.Second)
+		copied := c.copyMachine(c.current)
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			return simnet.Verdict{Drop: message.Method == catalog.HeartbeatProcedure.Method}
+		})
+		require.True(c.t, c.createTable())
+		c.stopMachine(c.current)
+		c.network.SetFilter(func(simnet.Message) simnet.Verdict { return simnet.Verdict{} })
+		c.startMachine(copied)
+		err := service.SetAddresses(c.t.Context(), c.admin, listMembersAt(copied.address))
+		require.ErrorContains(c.t, err, "entries that the moved directories lack")
+		require.ErrorContains(c.t, err, "loses the later batches")
+		require.ErrorContains(c.t, err, "move the current directories")
+		require.NotContains(c.t, err.Error(), "--join")
+
+		c.stopMachine(copied)
+		copied.fs, copied.state = c.current.fs.Clone(), c.current.state.Clone()
+		c.current = copied
+		c.startMachine(c.current)
+		require.NoError(c.t, service.SetAddresses(c.t.Context(), c.admin, listMembersAt(c.current.address)))
+		c.checkCommits()
+	})
+}
