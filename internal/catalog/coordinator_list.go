@@ -29,6 +29,10 @@ type CoordinatorAnnouncement struct {
 	// LeaderID is the sender's HeartbeatReply.LeaderID.
 	LeaderID   RequestID               `cbor:"4,keyasint"`
 	Departures []logposition.Departure `cbor:"5,keyasint,omitempty"`
+	// IsProbe changes nothing in the worker, which fails with errcode.SequenceGap if it has seen entries that the sender lacks.
+	IsProbe bool `cbor:"6,keyasint,omitempty"`
+	// IsOutdated means that a worker has answered the preceding probe with errcode.SequenceGap.
+	IsOutdated bool `cbor:"7,keyasint,omitempty"`
 }
 
 // SetCoordinatorsProcedure gives a running worker the list. The leader calls it, since the worker may know no current address.
@@ -47,10 +51,22 @@ type coordinatorTracker struct {
 // ServeCoordinatorLists adds the handler of SetCoordinatorsProcedure to mux.
 func (c *Client) ServeCoordinatorLists(mux *rpc.Mux) {
 	SetCoordinatorsProcedure.Handle(mux, func(_ context.Context, announcement *CoordinatorAnnouncement) (*uint64, error) {
+		if announcement.IsProbe {
+			return new(uint64), c.answerProbe(announcement)
+		}
 		err := c.acceptCoordinators(announcement)
 		epoch, _ := c.leader.GetAddressEpoch()
 		return &epoch, err
 	})
+}
+
+// answerProbe does not take tracker.mu, so that a concurrent announcement cannot hide its result.
+func (c *Client) answerProbe(announcement *CoordinatorAnnouncement) error {
+	epoch, peers := c.leader.GetAddressEpoch()
+	if announcement.List.Epoch <= epoch {
+		return nil
+	}
+	return c.tracker.contact.checkProbe(announcement, peers)
 }
 
 func (c *Client) acceptCoordinators(announcement *CoordinatorAnnouncement) error {

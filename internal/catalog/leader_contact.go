@@ -13,6 +13,8 @@ import (
 // leaderLossTimeout is how long a heartbeat is unanswered before the worker's coordinators count as stopped. It exceeds an election.
 const leaderLossTimeout = 5 * time.Second
 
+const missingEntriesMessage = "the worker's coordinators have committed entries that the moved directories lack"
+
 // leaderContact is what replies have shown of the worker's own coordinators. It tells their successors from a copy of them.
 type leaderContact struct {
 	mu sync.Mutex
@@ -58,17 +60,34 @@ func (c *leaderContact) observePosition(position logposition.Position) {
 func (c *leaderContact) checkSuccessor(announcement *CoordinatorAnnouncement, peers []rpc.Peer) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	hasSeenEntries := func(departure logposition.Departure) bool {
-		isKnown := slices.ContainsFunc(peers, func(peer rpc.Peer) bool { return peer.Address == departure.Address })
-		return isKnown && departure.LogEnd.Compare(c.position) >= 0
-	}
 	switch {
 	case announcement.LeaderID == c.leaderID:
 		return nil
 	case c.pendingSince.IsZero() || time.Since(c.pendingSince) < leaderLossTimeout:
 		return errcode.New(errcode.Conflict, "the worker has another leader, among the coordinators %v", peers)
-	case !slices.ContainsFunc(announcement.Departures, hasSeenEntries):
-		return errcode.New(errcode.SequenceGap, "the worker's coordinators have committed entries that the moved directories lack")
+	case announcement.IsOutdated:
+		return errcode.New(errcode.SequenceGap, missingEntriesMessage)
+	}
+	return c.checkDeparturesLocked(announcement, peers)
+}
+
+// checkProbe is the comparison of positions in checkSuccessor. It ignores leaderLossTimeout, which expires earlier on other workers.
+func (c *leaderContact) checkProbe(announcement *CoordinatorAnnouncement, peers []rpc.Peer) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if announcement.LeaderID == c.leaderID || c.position == (logposition.Position{}) {
+		return nil
+	}
+	return c.checkDeparturesLocked(announcement, peers)
+}
+
+func (c *leaderContact) checkDeparturesLocked(announcement *CoordinatorAnnouncement, peers []rpc.Peer) error {
+	hasSeenEntries := func(departure logposition.Departure) bool {
+		isKnown := slices.ContainsFunc(peers, func(peer rpc.Peer) bool { return peer.Address == departure.Address })
+		return isKnown && departure.LogEnd.Compare(c.position) >= 0
+	}
+	if !slices.ContainsFunc(announcement.Departures, hasSeenEntries) {
+		return errcode.New(errcode.SequenceGap, missingEntriesMessage)
 	}
 	return nil
 }

@@ -2,8 +2,10 @@ package service
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
@@ -55,7 +57,28 @@ type announcementResult struct {
 // announceCoordinators calls each worker that is not removed, unless delivered has the same announcement for it.
 func (s *Service) announceCoordinators(ctx context.Context, delivered map[snapshot.WorkerID]announcement) ([]*announcementResult, error) {
 	list := s.getCoordinatorList()
-	isConfirmed, departures := s.node.IsConfirmed(list.Peers), s.node.ListDepartures()
+	request := catalog.CoordinatorAnnouncement{
+		List: list, IsConfirmed: s.node.IsConfirmed(list.Peers), LeaderID: s.leaderID, Departures: s.node.ListDepartures(),
+	}
+	// Only the worker that has acknowledged the last commit may know of it, so all are asked before any follows a move.
+	if request.IsConfirmed && list.Epoch > 0 {
+		probe := request
+		probe.IsProbe = true
+		results, err := s.sendAnnouncement(ctx, probe, delivered)
+		if err != nil {
+			return nil, err
+		}
+		request.IsOutdated = slices.ContainsFunc(results, (*announcementResult).hasLaterCommits)
+	}
+	return s.sendAnnouncement(ctx, request, delivered)
+}
+
+func (r *announcementResult) hasLaterCommits() bool { return errcode.Get(r.err) == errcode.SequenceGap }
+
+// sendAnnouncement sends template, with the recipient's ProcessID, to the workers that announceCoordinators describes.
+func (s *Service) sendAnnouncement(
+	ctx context.Context, template catalog.CoordinatorAnnouncement, delivered map[snapshot.WorkerID]announcement,
+) ([]*announcementResult, error) {
 	var healths []state.WorkerHealth
 	var workers []snapshot.Worker
 	if err := s.node.View(func(kv.Reader) { healths, workers = s.machine.ListWorkerHealth(), s.GetRoster().Workers }); err != nil {
@@ -65,7 +88,7 @@ func (s *Service) announceCoordinators(ctx context.Context, delivered map[snapsh
 	calls := panics.NewErrorGroup()
 	calls.SetLimit(maxParallelAddressChecks)
 	for id, health := range healths {
-		next := announcement{incarnation: health.Incarnation, epoch: list.Epoch, isConfirmed: isConfirmed}
+		next := announcement{incarnation: health.Incarnation, epoch: template.List.Epoch, isConfirmed: template.IsConfirmed}
 		if health.IsRemoved || delivered[health.Incarnation.Worker] == next {
 			continue
 		}
@@ -74,10 +97,9 @@ func (s *Service) announceCoordinators(ctx context.Context, delivered map[snapsh
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
 			defer cancel()
-			request := &catalog.CoordinatorAnnouncement{
-				List: list, ProcessID: health.ProcessID, IsConfirmed: isConfirmed, LeaderID: s.leaderID, Departures: departures,
-			}
-			result.workerEpoch, result.err = catalog.SetCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, workers[id].Peer, request)
+			request := template
+			request.ProcessID = health.ProcessID
+			result.workerEpoch, result.err = catalog.SetCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, workers[id].Peer, &request)
 			return nil
 		})
 	}

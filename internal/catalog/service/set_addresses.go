@@ -67,7 +67,7 @@ func (s *Service) listOutdatedWorkers(ctx context.Context, _ *struct{}) (*outdat
 	results, err := s.announceCoordinators(ctx, nil)
 	var outdated outdatedWorkers
 	for _, result := range results {
-		if errcode.Get(result.err) == errcode.SequenceGap {
+		if result.hasLaterCommits() {
 			outdated.HasLaterCommits = true
 		}
 		if result.err != nil {

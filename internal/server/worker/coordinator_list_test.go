@@ -196,28 +196,52 @@ func TestCopyOfARunningClusterGetsNoCommitAfterSetAddresses(t *testing.T) {
 	}
 }
 
+// startOutdatedCopy copies the coordinator, stops it after one more commit that no heartbeat reports, and starts the copy.
+func (c *forkedCluster) startOutdatedCopy() *coordinatorMachine {
+	time.Sleep(5 * time.Second)
+	copied := c.copyMachine(c.current)
+	c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+		return simnet.Verdict{Drop: message.Method == catalog.HeartbeatProcedure.Method}
+	})
+	require.True(c.t, c.createTable())
+	c.stopMachine(c.current)
+	c.network.SetFilter(func(simnet.Message) simnet.Verdict { return simnet.Verdict{} })
+	c.startMachine(copied)
+	return copied
+}
+
 func TestSetAddressesRefusesACopyThatLacksTheLastAcknowledgedCommit(t *testing.T) {
 	runForkedCluster(t, 1, func(c *forkedCluster) {
-		time.Sleep(5 * time.Second)
-		copied := c.copyMachine(c.current)
-		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
-			return simnet.Verdict{Drop: message.Method == catalog.HeartbeatProcedure.Method}
-		})
-		require.True(c.t, c.createTable())
-		c.stopMachine(c.current)
-		c.network.SetFilter(func(simnet.Message) simnet.Verdict { return simnet.Verdict{} })
-		c.startMachine(copied)
-		err := service.SetAddresses(c.t.Context(), c.admin, listMembersAt(copied.address))
+		idleWorker, err := c.startNamedWorker("w1", vfstest.NewMemory(), c.current.address)
+		require.NoError(c.t, err)
+		defer idleWorker.Close()
+		copied := c.startOutdatedCopy()
+		err = service.SetAddresses(c.t.Context(), c.admin, listMembersAt(copied.address))
 		require.ErrorContains(c.t, err, "entries that the moved directories lack")
 		require.ErrorContains(c.t, err, "loses the later batches")
 		require.ErrorContains(c.t, err, "move the current directories")
 		require.NotContains(c.t, err.Error(), "--join")
+		require.Error(c.t, c.callCatalog(idleWorker), "a worker that has not seen the commit must not follow the copy either")
 
 		c.stopMachine(copied)
 		copied.fs, copied.state = c.current.fs.Clone(), c.current.state.Clone()
 		c.current = copied
 		c.startMachine(c.current)
 		require.NoError(c.t, service.SetAddresses(c.t.Context(), c.admin, listMembersAt(c.current.address)))
+		require.NoError(c.t, c.callCatalog(idleWorker))
 		c.checkCommits()
+	})
+}
+
+// A worker keeps its position only in memory.
+func TestRestartedWorkerRefusesACopyThatLacksAnAcknowledgedCommit(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		copied := c.startOutdatedCopy()
+		c.stopWorker()
+		var err error
+		if c.worker, _ = c.startWorker(copied.address); c.worker != nil {
+			_, err = copied.service.GetTable(c.t.Context(), c.acknowledged[0])
+		}
+		knownbug.ExpectFailure(c.t, "does not exist", err)
 	})
 }

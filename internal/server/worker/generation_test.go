@@ -61,12 +61,16 @@ func (c *splitCluster) startCoordinator(members []rpc.Peer, index int, fs *vfste
 }
 
 func (c *splitCluster) startWorker(coordinatorAddress string) (*Worker, error) {
+	return c.startNamedWorker("w0", c.workerDisk, coordinatorAddress)
+}
+
+func (c *splitCluster) startNamedWorker(name string, disk *vfstest.Memory, coordinatorAddress string) (*Worker, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
 	mux := new(rpc.Mux)
-	transport := c.listen("w0", mux)
+	transport := c.listen(name, mux)
 	return Start(ctx, Config{Mux: mux, Parallelism: 1, Storage: replication.Config{
-		FS: c.workerDisk, Directory: "data", Self: rpc.Peer{Name: "w0", Address: "w0"}, Transport: transport,
+		FS: disk, Directory: "data", Self: rpc.Peer{Name: name, Address: name}, Transport: transport,
 		Catalog: catalog.NewClient(transport, listMembersAt(coordinatorAddress)),
 	}})
 }
