@@ -54,7 +54,7 @@ Each p99 is the third or fourth slowest query. The run showed four things that o
 ## 1,000 workers
 
 Seed 8300, query seed 41. **One run each**, the new code (`01a6497e`) first. Old ran on the same files, and reached its time limit after 758 of the same queries; on those, the new code has a p50 of 174 and a p99 of 637 ms.
-The median machine lost 33% and 32% of its time, and the tenth worst 56% and 67%, which favours the new code. It was busy for 17% and 12% of the run.
+The median machine lost 33% and 32% of its time, and the worst tenth over 56% and 67%, which favours the new code. It was busy for 17% and 12% of the run.
 The load took 339 to 983 s per machine. It met [a stall of the backfill](bugs/backfill-stalled-behind-merges.md), so we restarted about 50 workers, and the day has 1,125 extents.
 
 Means in ms, summed over a query's rounds; overlapping rounds count twice. The rows and the limit are [defined as before](where-the-time-goes.md#the-table).
@@ -124,7 +124,7 @@ The second found [a stall at the start of preloading](bugs/preloading-stalled-wo
 
 ## What stands in the way
 
-1. **Both copies of some extent are on slow machines.** With a third of all time stolen, that holds in nearly every round of 1,000 tasks: in the slowest 1%, the last worker needs four times the CPU time of the mean one, and six times the elapsed time.
+1. **The last worker is slow although its task had a duplicate, or was one.** In the slowest 1%, it needs four times the CPU time of the mean worker, and six times the elapsed time. We infer that both copies of some extent are on slow machines in nearly every round; we did not record the losers' times.
    A count, which computes for 3 ms, takes 91. Only a third copy, or placement that knows the machines, gives such a task another machine.
 2. **Even without a tail the goal is missed on these hosts.** Had every round ended with its 90th percentile, the p99 without flat rankings would be 320 ms, and 268 ms had it ended at half.
    The heaviest rankings compute for 60 to 150 ms on the mean worker: size filters, long windows of a busy customer, and keys that no query has verified yet.
