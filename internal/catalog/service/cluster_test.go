@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -314,6 +315,9 @@ func (w *testWorker) FetchExtent(ctx context.Context, assignment *catalog.Assign
 	extent, batchCount := assignment.Extent, assignment.BatchCount
 	if clock.Sleep(ctx, 300*time.Millisecond) != nil {
 		return ctx.Err()
+	}
+	if w.GetHealth().IsAtFillLimit {
+		return syscall.ENOSPC
 	}
 	w.cluster.update(func() {
 		for _, peer := range assignment.Sources {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func listReplicaNames(opened *catalog.OpenReply) (names []string) {
@@ -160,5 +162,30 @@ func TestStatusOnAFollowerCountsTheExtentsThatWaitForSpace(t *testing.T) {
 		c.update(func() { target.health.DerivedBytes = 1_000 })
 		c.waitForHolders(opened.Extent, "w0", "w1", "w2")
 		require.Zero(c.t, c.getStatus().NoSpaceCount)
+	})
+}
+
+func TestReplicatedExtentDoesNotWaitForSpaceOnASmallerDisk(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		replaced := c.workers[0]
+		opened := replaced.openExtent(catalog.ExtentOptions{})
+		replaced.appendBatch(opened, 0, catalog.BatchSummary{RecordCount: 1, RawBytes: 900})
+		require.NoError(c.t, replaced.stop())
+		c.waitForHolders(opened.Extent, "w0", "w1", "w2")
+		c.update(func() {
+			clear(replaced.batchCounts)
+			replaced.health.Disk, replaced.health.IsAtFillLimit = catalog.DiskSpace{FreeBytes: 1_000, TotalBytes: 1_000}, true
+		})
+		replaced.start()
+		time.Sleep(time.Minute)
+		c.update(func() { replaced.health.IsAtFillLimit = false })
+		time.Sleep(time.Minute)
+		status := c.getStatus()
+		require.Zero(c.t, status.UnderReplicatedCount)
+		var err error
+		if status.NoSpaceCount > 0 {
+			err = fmt.Errorf("%d extents wait for disk space", status.NoSpaceCount)
+		}
+		knownbug.ExpectFailure(c.t, "wait for disk space", err)
 	})
 }
