@@ -79,9 +79,9 @@ type Remainder struct{ Added, Excluded []Rows }
 func appendRows(list []Rows, added ...Rows) []Rows {
 	for _, rows := range added {
 		if index := slices.IndexFunc(list, func(other Rows) bool { return other.Filter == rows.Filter }); index >= 0 {
-			list[index].Ranges = slices.Concat(list[index].Ranges, rows.Ranges)
+			list[index].Ranges = append(list[index].Ranges, rows.Ranges...)
 		} else if len(rows.Ranges) > 0 {
-			list = append(list, rows)
+			list = append(list, Rows{slices.Clip(rows.Ranges), rows.Filter})
 		}
 	}
 	return list
@@ -157,22 +157,24 @@ type Day struct {
 
 // listDays also returns the ranges that no usable day file covers.
 func listDays(task *Task) (days []*Day, rest []snapshot.BatchRange) {
-	byExtent := map[snapshot.ExtentIdentity]*Day{}
+	spansByExtent := map[snapshot.ExtentIdentity][]snapshot.Span{}
 	for index, batches := range task.Ranges {
 		file := task.Files[index]
 		if file == nil || len(file.Projections) == 0 {
 			rest = append(rest, batches)
 			continue
 		}
-		day := byExtent[batches.GetIdentity()]
-		if day == nil {
-			day = &Day{File: file, task: task, extent: batches.GetIdentity(), excludedBatches: convertSpans(file.Spans...)}
-			byExtent[day.extent], days = day, append(days, day)
+		extent := batches.GetIdentity()
+		if spansByExtent[extent] == nil {
+			days = append(days, &Day{File: file, task: task, extent: extent})
 		}
-		requested := convertSpans(batches.Span)
-		rest = appendBatchRanges(rest, day.extent, requested.Subtract(day.excludedBatches))
-		day.includedBatches = day.includedBatches.Unite(requested.Intersect(day.excludedBatches))
-		day.excludedBatches = day.excludedBatches.Subtract(requested)
+		spansByExtent[extent] = append(spansByExtent[extent], batches.Span)
+	}
+	for _, day := range days {
+		requested, stored := convertSpans(spansByExtent[day.extent]...), convertSpans(day.Spans...)
+		rest = appendBatchRanges(rest, day.extent, requested.Subtract(stored))
+		day.includedBatches = requested.Intersect(stored)
+		day.excludedBatches = stored.Subtract(requested)
 	}
 	// The rows to subtract must be fewer than those that the cells replace.
 	return slices.DeleteFunc(days, func(day *Day) bool {

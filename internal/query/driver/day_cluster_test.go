@@ -175,12 +175,22 @@ func (s dayStore) Acquire(_ context.Context, ranges []snapshot.BatchRange) (segm
 		start, end := int(batches.Start), int(batches.End)
 		for _, stored := range s[batches.Extent].segments {
 			if slice := (segment.Slice{Segment: stored, StartBatch: max(start, 0), EndBatch: min(end, stored.CountBatches())}); slice.StartBatch < slice.EndBatch {
-				lease.Slices = append(lease.Slices, slice)
+				lease.Slices = appendJoinedSlice(lease.Slices, slice)
 			}
 			start, end = start-stored.CountBatches(), end-stored.CountBatches()
 		}
 	}
 	return lease, nil
+}
+
+// appendJoinedSlice joins added with the last of list if it follows that in the same segment, as a worker's store does.
+func appendJoinedSlice(list []segment.Slice, added segment.Slice) []segment.Slice {
+	last := len(list) - 1
+	if last < 0 || list[last].Segment != added.Segment || list[last].EndBatch > added.StartBatch {
+		return append(list, added)
+	}
+	list[last] = segment.JoinSlices([]segment.Slice{list[last], added})
+	return list
 }
 
 func (s dayStore) AcquireDayFiles(_ context.Context, ranges []snapshot.BatchRange) (files []*dayfile.File, release func()) {

@@ -82,6 +82,9 @@ func (s Slice) MatchRows(pageIndex int, masks []bitpack.Mask) {
 		if !masks[block].IsEmpty() {
 			page.Match(block, bounds, &masks[block])
 		}
+		if s.subset != nil && !masks[block].IsEmpty() {
+			page.MatchSet(block, s.subset.batches, &masks[block])
+		}
 	}
 }
 

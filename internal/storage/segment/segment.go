@@ -120,10 +120,12 @@ func (s *Segment) ListColumns() []*Column {
 	return columns
 }
 
-// Slice is the batches of Segment with StartBatch <= index < EndBatch.
+// Slice is the batches of Segment with StartBatch <= index < EndBatch, except for the gaps of a result of JoinSlices.
 type Slice struct {
 	Segment              *Segment
 	StartBatch, EndBatch int
+	// subset is nil if the slice has no gap.
+	subset *batchSubset
 }
 
 // SliceAll returns the slice of all batches.
@@ -131,6 +133,9 @@ func (s *Segment) SliceAll() Slice { return Slice{Segment: s, EndBatch: s.CountB
 
 // CountRecords returns the number of rows in the slice.
 func (s Slice) CountRecords() uint64 {
+	if s.subset != nil {
+		return uint64(s.subset.rowStarts[s.EndBatch] - s.subset.rowStarts[s.StartBatch])
+	}
 	return uint64(s.Segment.batchStarts[s.EndBatch] - s.Segment.batchStarts[s.StartBatch])
 }
 

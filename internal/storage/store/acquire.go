@@ -17,15 +17,15 @@ import (
 // maxParallelOpens is the queue depth at which the metadata of cold segments is read.
 const maxParallelOpens = 16
 
-// Acquire returns slices that hold exactly the batches of ranges, in order, and waits for those
-// that are not indexed yet. Their reads belong to pagecache.GetAccess(ctx).
+// Acquire returns slices that hold exactly the batches of ranges, in order, and waits for those that are not
+// indexed yet. Consecutive ascending ranges share one slice of each segment. Their reads belong to pagecache.GetAccess(ctx).
 // If a batch is missing, a copy has another token, or a later read of a slice fails, the error is errcode.ShardUnavailable.
 // If the segments' descriptors exceed the memory, it is errcode.TooLarge or errcode.Overloaded.
 //
 // A range comes from the catalog, so it proves that its batches are committed.
 func (s *Store) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
 	var retained []*part
-	var spans []snapshot.Span
+	var spans [][]snapshot.Span
 	unpin := func() {}
 	release := func() {
 		unpin()
@@ -40,7 +40,14 @@ func (s *Store) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segm
 			return segment.Lease{}, err
 		}
 		for _, p := range parts {
-			retained, spans = append(retained, p), append(spans, batchRange.Span)
+			last := len(retained) - 1
+			if last >= 0 && retained[last] == p && spans[last][len(spans[last])-1].End <= batchRange.Start {
+				spans[last] = append(spans[last], batchRange.Span)
+				p.release() // The earlier range retains it.
+				continue
+			}
+			retained = append(retained, p)
+			spans = append(spans, []snapshot.Span{batchRange.Span})
 		}
 	}
 	var acquired []segment.Slice
@@ -67,21 +74,34 @@ func (s *Store) retainRange(ctx context.Context, batchRange snapshot.BatchRange)
 	return r.retainSpan(ctx, batchRange.Span)
 }
 
-// openSlices returns the slice of each part for the span at the same index.
-func openSlices(ctx context.Context, parts []*part, spans []snapshot.Span) (acquired []segment.Slice, err error) {
+// openSlices returns the slice of each part for the spans at the same index.
+func openSlices(ctx context.Context, parts []*part, spans [][]snapshot.Span) (acquired []segment.Slice, err error) {
 	access, acquired := pagecache.GetAccess(ctx), make([]segment.Slice, len(parts))
 	var coldIndexes []int
 	for index, p := range parts {
 		if _, isCached := p.opened.Find(access); !isCached && !p.isOnHeap() {
 			coldIndexes = append(coldIndexes, index)
-		} else if acquired[index], err = p.getSlice(access, spans[index]); err != nil {
+		} else if acquired[index], err = p.getJoinedSlice(access, spans[index]); err != nil {
 			return nil, err
 		}
 	}
 	return acquired, openConcurrently(ctx, coldIndexes, func(index int) (err error) {
-		acquired[index], err = parts[index].getSlice(access, spans[index])
+		acquired[index], err = parts[index].getJoinedSlice(access, spans[index])
 		return err
 	})
+}
+
+// getJoinedSlice returns one slice for one or more ascending, disjoint spans.
+func (p *part) getJoinedSlice(access *pagecache.Access, spans []snapshot.Span) (segment.Slice, error) {
+	first, err := p.getSlice(access, spans[0])
+	if err != nil {
+		return segment.Slice{}, err
+	}
+	joined := make([]segment.Slice, len(spans))
+	for index, span := range spans {
+		joined[index] = p.newSlice(first.Segment, span)
+	}
+	return segment.JoinSlices(joined), nil
 }
 
 // openConcurrently calls open, which reads a file's metadata, with each of indexes.

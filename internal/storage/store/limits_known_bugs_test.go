@@ -66,28 +66,6 @@ func TestBacklogOfManyExtentsStaysWithinTheMemory(t *testing.T) {
 	})
 }
 
-func TestInterleavedRetractionsNeedOnePassOverASegment(t *testing.T) {
-	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
-		const batchCount = prebuiltInterval - 1
-		f := openFixture(t, vfstest.NewMemory())
-		require.NoError(t, f.appendGroup(0, batchCount))
-		f.Commit(testExtent, batchCount)
-		advanceTime(time.Minute)
-		var liveRanges []snapshot.BatchRange
-		for start := 0; start < batchCount; start += 2 {
-			liveRanges = append(liveRanges, newRange(start, start+1))
-		}
-		lease, err := f.Acquire(t.Context(), liveRanges)
-		require.NoError(t, err)
-		defer lease.Release()
-		require.Equal(t, "7-0-8.segment", f.listFiles())
-		if len(lease.Slices) > 1 {
-			err = fmt.Errorf("a scan passes over the segment once per live range: %d slices", len(lease.Slices))
-		}
-		knownbug.ExpectFailure(t, "once per live range", err)
-	})
-}
-
 func TestCopyWhoseReadsHangIsReportedAsDamaged(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
 		f := newSealedFixture(t, random, 40)

@@ -238,7 +238,7 @@ func ReadRows(source *segment.Segment, columns []schema.Column) (rows []Row, bat
 }
 
 // BuildSlices divides batches among segments, and returns slices that cover most
-// of them, with the rows of those slices. Some slices cut their segment, and some segments are slim.
+// of them, with the rows of those slices. Some slices cut their segment or have gaps, and some segments are slim.
 func BuildSlices(t testing.TB, random *rand.Rand, batches []*batch.Batch) (result []segment.Slice, rows []Row) {
 	defer func() { maybeMakeSlim(t, result) }()
 	for len(batches) > 0 {
@@ -248,11 +248,28 @@ func BuildSlices(t testing.TB, random *rand.Rand, batches []*batch.Batch) (resul
 			slice.StartBatch = random.IntN(batchCount/2 + 1)
 			slice.EndBatch -= random.IntN(batchCount/2 + 1)
 		}
+		slice = maybeAddGaps(slice)
 		result = append(result, slice)
-		rows = append(rows, ListRows(batches[slice.StartBatch:slice.EndBatch])...)
+		for index := range batchCount {
+			if slice.HasBatch(index) {
+				rows = append(rows, ListRows(batches[index:index+1])...)
+			}
+		}
 		batches = batches[batchCount:]
 	}
 	return result, rows
+}
+
+// maybeAddGaps omits every second batch of some slices. It depends on the row count, as maybeMakeSlim does.
+func maybeAddGaps(slice segment.Slice) segment.Slice {
+	if slice.EndBatch-slice.StartBatch < 3 || slice.Segment.CountRows()%4 != 1 {
+		return slice
+	}
+	var parts []segment.Slice
+	for index := slice.StartBatch; index < slice.EndBatch; index += 2 {
+		parts = append(parts, segment.Slice{Segment: slice.Segment, StartBatch: index, EndBatch: index + 1})
+	}
+	return segment.JoinSlices(parts)
 }
 
 // maybeMakeSlim depends on the row counts, so that it leaves the caller's random numbers as they are.

@@ -62,9 +62,11 @@ func DecodeLabels(acquired []segment.Slice) []int {
 		rows, batchIndexes := segmenttest.ReadRows(slice.Segment, Columns[1:2])
 		labelsByBatch := make([][]int, slice.Segment.CountBatches())
 		for row, index := range batchIndexes {
-			labelsByBatch[index] = append(labelsByBatch[index], int(rows[row][0].Key.Int()))
+			if slice.HasBatch(int(index)) {
+				labelsByBatch[index] = append(labelsByBatch[index], int(rows[row][0].Key.Int()))
+			}
 		}
-		labels = append(labels, slices.Concat(labelsByBatch[slice.StartBatch:slice.EndBatch]...)...)
+		labels = append(labels, slices.Concat(labelsByBatch...)...)
 	}
 	return labels
 }

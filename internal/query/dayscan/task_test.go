@@ -1,7 +1,6 @@
 package dayscan
 
 import (
-	"fmt"
 	"runtime"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // measureListDays returns the bytes that listDays allocates for a day file of every second batch, which has spanCount spans.
@@ -34,9 +32,5 @@ func measureListDays(t *testing.T, spanCount snapshot.Sequence) (allocatedBytes 
 func TestPlanOfADayIsLinearInItsLiveSpans(t *testing.T) {
 	const spanCount, scale = 50, 10
 	smallBytes, largeBytes := measureListDays(t, spanCount), measureListDays(t, scale*spanCount)
-	var err error
-	if largeBytes > 3*scale*smallBytes {
-		err = fmt.Errorf("the allocations are superlinear: %d bytes for %d spans, %d for %d", smallBytes, spanCount, largeBytes, scale*spanCount)
-	}
-	knownbug.ExpectFailure(t, "superlinear", err)
+	require.LessOrEqual(t, largeBytes, 3*scale*smallBytes)
 }
