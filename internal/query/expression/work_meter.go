@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
@@ -46,7 +47,7 @@ func (m *workMeter) addArgument(argument Datum) error {
 // addSteps counts work, in units of about one byte of text. It reports whether the evaluation may continue.
 func (m *workMeter) addSteps(stepCount int) bool {
 	if m.stepCount += stepCount; m.stepCount >= stepsPerCheck {
-		m.stepCount, m.err = 0, m.ctx.Err()
+		m.stepCount, m.err = 0, cpu.Yield(m.ctx)
 	}
 	return m.err == nil
 }

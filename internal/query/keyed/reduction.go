@@ -49,7 +49,10 @@ func (r *Reduction) reduceGroups(ctx context.Context, table *Table, groups *grou
 	var rows [][]value.Value
 	switch rollup := maybeNewRollup(table, r); {
 	case rollup != nil:
-		return r.reduceRows(ctx, r.Steps[1:], rollup.listRows(groups))
+		if rows, err = rollup.listRows(ctx, groups); err != nil {
+			return nil, err
+		}
+		return r.reduceRows(ctx, r.Steps[1:], rows)
 	case r.Selection != nil:
 		rows, err = groups.listRows(r.Selection.selectGroups(groups), len(table.GroupBy))
 	case r.Fold != nil:

@@ -2,8 +2,11 @@ package keyed
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyindex"
 	"github.com/shardstat/shardstat/internal/base/quickselect"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -78,7 +81,7 @@ func (t *Table) canFormSeries(keys []int) bool {
 }
 
 // listRows returns the rows of the grouping, in no particular order.
-func (r *rollup) listRows(groups *groupSet) (rows [][]value.Value) {
+func (r *rollup) listRows(ctx context.Context, groups *groupSet) (rows [][]value.Value, _ error) {
 	outerKeys, outerGroups, ends := r.numberOuterGroups(groups)
 	members := make([]uint32, len(outerGroups))
 	for group, outer := range outerGroups {
@@ -86,7 +89,11 @@ func (r *rollup) listRows(groups *groupSet) (rows [][]value.Value) {
 		ends[outer]++
 	}
 	start, totals := 0, make([]Totals, len(r.table.Aggregates))
+	pacer := cpu.NewPacer(ctx)
 	for outer, end := range ends {
+		if err := pacer.AddSteps((end - start) * len(r.calls)); err != nil {
+			return nil, err
+		}
 		for _, total := range r.totals {
 			if total != noArgument {
 				totals[total] = groups.readTotals(members[start:end], total, totals[total])
@@ -94,7 +101,7 @@ func (r *rollup) listRows(groups *groupSet) (rows [][]value.Value) {
 		}
 		rows, start = append(rows, r.computeRow(outerKeys.GetKey(outer), end-start, totals)), end
 	}
-	return rows
+	return rows, nil
 }
 
 // readTotals returns the aggregate with the given index for each of groups. It reuses the memory of buffer.
@@ -150,18 +157,19 @@ func (r *rollup) computeRow(key aggregate.GroupKey, groupCount int, totals []Tot
 				r.wideNumbers = append(r.wideNumbers, sum)
 			}
 		}
+		zeroCount := 0
 		if padding := r.calls[index].Padding; padding != nil {
-			numbers = append(numbers, make([]int64, max(0, padding.Count-len(numbers)-len(r.wideNumbers)))...)
+			zeroCount = max(0, padding.Count-len(numbers)-len(r.wideNumbers))
 		}
 		r.numbers = numbers
-		row = append(row, r.computeCall(r.calls[index].Aggregate, r.table.Aggregates[total].Function))
+		row = append(row, r.computeCall(r.calls[index].Aggregate, r.table.Aggregates[total].Function, zeroCount))
 	}
 	return row
 }
 
-// computeCall applies call to r.numbers and r.wideNumbers, which are results of the function inner.
-func (r *rollup) computeCall(call plan.Aggregate, inner plan.Function) value.Value {
-	count, index := len(r.numbers)+len(r.wideNumbers), 0
+// computeCall applies call to r.numbers, r.wideNumbers and zeroCount zeros, which are results of the function inner.
+func (r *rollup) computeCall(call plan.Aggregate, inner plan.Function, zeroCount int) value.Value {
+	count, index := len(r.numbers)+len(r.wideNumbers)+zeroCount, 0
 	switch {
 	case call.Function == plan.Count:
 		return value.NewInt(int64(count))
@@ -175,16 +183,29 @@ func (r *rollup) computeCall(call plan.Aggregate, inner plan.Function) value.Val
 		index = int(call.GetRank(uint64(count))) - 1
 	}
 	if inner == plan.Count {
-		return value.NewInt(quickselect.Select(r.numbers, index))
+		return value.NewInt(r.selectNumber(index, zeroCount))
 	}
 	if len(r.wideNumbers) == 0 {
-		return value.New(value.NewInt128(quickselect.Select(r.numbers, index)).Key())
+		return value.New(value.NewInt128(r.selectNumber(index, zeroCount)).Key())
 	}
 	for _, number := range r.numbers {
 		r.wideNumbers = append(r.wideNumbers, value.NewInt128(number))
 	}
+	index, isZero := quickselect.RemovePadding(r.wideNumbers, index, value.Int128{}, zeroCount, value.Int128.Compare)
+	if isZero {
+		return value.New(value.Int128{}.Key())
+	}
 	slices.SortFunc(r.wideNumbers, value.Int128.Compare)
 	return value.New(r.wideNumbers[index].Key())
+}
+
+// selectNumber returns the element at index in the sorted union of r.numbers and zeroCount zeros.
+func (r *rollup) selectNumber(index, zeroCount int) int64 {
+	index, isZero := quickselect.RemovePadding(r.numbers, index, 0, zeroCount, cmp.Compare)
+	if isZero {
+		return 0
+	}
+	return quickselect.Select(r.numbers, index)
 }
 
 func (r *rollup) addNumbers() (sum value.Int128) {

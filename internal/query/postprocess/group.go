@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/quickselect"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -35,6 +36,7 @@ func groupRows(ctx context.Context, grouping *plan.Grouping, rows []row) ([]row,
 	if err != nil {
 		return nil, err
 	}
+	pacer := cpu.NewPacer(ctx)
 	for callIndex, call := range grouping.Calls {
 		arguments, err := computeArguments(ctx, call, rows)
 		for index := 0; index < len(groups) && err == nil; index++ {
@@ -45,8 +47,9 @@ func groupRows(ctx context.Context, grouping *plan.Grouping, rows []row) ([]row,
 			case call.Weight != nil:
 				*result, err = computeWeightedAggregate(ctx, call, selectElements(rows, groups[index]))
 			default:
-				*result, err = computeAggregate(call, selectElements(arguments, groups[index]))
+				*result, err = computeAggregate(ctx, call, selectElements(arguments, groups[index]))
 			}
+			err = cmp.Or(err, pacer.AddSteps(1+len(groups[index])))
 		}
 		if err != nil {
 			return nil, err
@@ -85,8 +88,7 @@ func listGroups(ctx context.Context, keyNodes []*expression.Node, rows []row) ([
 	for index, group := range rowGroups {
 		groups[group] = append(groups[group], index)
 	}
-	slices.SortFunc(groups, func(a, b []int) int { return compareRows(keys[a[0]], keys[b[0]]) })
-	return groups, nil
+	return groups, cpu.SortFunc(ctx, groups, func(a, b []int) int { return compareRows(keys[a[0]], keys[b[0]]) })
 }
 
 // computeArguments returns the argument of call for each row, which is NULL where its Filter is not true.
@@ -94,31 +96,30 @@ func computeArguments(ctx context.Context, call plan.Call, rows []row) ([]value.
 	return computeCells(ctx, []*expression.Node{call.GetFilteredArgument()}, rows)
 }
 
-// computeAggregate reorders arguments.
-func computeAggregate(whole plan.Call, arguments []value.Value) (value.Value, error) {
+// computeAggregate reorders arguments. Its work does not depend on the size of the padding.
+func computeAggregate(ctx context.Context, whole plan.Call, arguments []value.Value) (value.Value, error) {
 	call, arguments := whole.Aggregate, slices.DeleteFunc(arguments, func(argument value.Value) bool { return !argument.Valid })
-	if padding := whole.Padding; padding != nil {
-		arguments = append(arguments, slices.Repeat([]value.Value{value.New(padding.Value)}, max(0, padding.Count-len(arguments)))...)
+	var padding plan.Padding // Its Count is the number of missing arguments.
+	if whole.Padding != nil {
+		padding = plan.Padding{Value: whole.Padding.Value, Count: max(0, whole.Padding.Count-len(arguments))}
 	}
 	if whole.IsDistinct {
-		slices.SortFunc(arguments, value.Compare)
+		if err := cpu.SortFunc(ctx, arguments, value.Compare); err != nil {
+			return value.Value{}, err
+		}
 		arguments = compactEqualValues(whole.Argument.Type, arguments)
 	}
-	if call.Function.IsMergeable() {
-		var state aggregate.State
-		for _, argument := range arguments {
-			state.Add(call, argument.Key)
-		}
-		return state.GetResult(call.Function)
+	switch {
+	case call.Function.IsMergeable():
+		return computeMergeable(ctx, call, arguments, padding)
+	case call.Function == plan.Percentile:
+		return computePercentile(call, arguments, padding), nil
 	}
-	if call.Function == plan.Percentile && len(arguments) > 0 {
-		keys := make([]value.Key, len(arguments))
-		for index, argument := range arguments {
-			keys[index] = argument.Key
-		}
-		return value.New(quickselect.Select(keys, int(call.GetRank(uint64(len(keys))))-1)), nil
+	// Further copies change neither a mode nor a distinct count.
+	arguments = append(arguments, slices.Repeat([]value.Value{value.New(padding.Value)}, min(padding.Count, len(arguments)+1))...)
+	if err := cpu.SortFunc(ctx, arguments, value.Compare); err != nil {
+		return value.Value{}, err
 	}
-	slices.SortFunc(arguments, value.Compare)
 	switch {
 	case call.Function == plan.CountDistinct:
 		return value.NewInt(int64(len(slices.Compact(arguments)))), nil
@@ -128,6 +129,37 @@ func computeAggregate(whole plan.Call, arguments []value.Value) (value.Value, er
 		slices.Reverse(arguments)
 	}
 	return findLongestRun(arguments), nil
+}
+
+// computeMergeable aggregates arguments, none of which is NULL, and padding.Count further values.
+func computeMergeable(ctx context.Context, call plan.Aggregate, arguments []value.Value, padding plan.Padding) (value.Value, error) {
+	var state aggregate.State
+	pacer := cpu.NewPacer(ctx)
+	for _, argument := range arguments {
+		state.Add(call, argument.Key)
+		if err := pacer.AddSteps(1); err != nil {
+			return value.Value{}, err
+		}
+	}
+	state.AddRepeated(call, padding.Value, uint64(padding.Count))
+	return state.GetResult(call.Function)
+}
+
+// computePercentile selects among arguments, none of which is NULL, and padding.Count further values.
+func computePercentile(call plan.Aggregate, arguments []value.Value, padding plan.Padding) value.Value {
+	if len(arguments)+padding.Count == 0 {
+		return value.Value{}
+	}
+	keys := make([]value.Key, len(arguments))
+	for index, argument := range arguments {
+		keys[index] = argument.Key
+	}
+	index := int(call.GetRank(uint64(len(keys)+padding.Count))) - 1
+	index, isPadding := quickselect.RemovePadding(keys, index, padding.Value, padding.Count, cmp.Compare)
+	if isPadding {
+		return value.New(padding.Value)
+	}
+	return value.New(quickselect.Select(keys, index))
 }
 
 // findLongestRun returns the value of the first longest run of equal values.

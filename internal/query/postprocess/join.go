@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -63,11 +64,14 @@ func (j *Join) Apply(ctx context.Context, leftRows, rightRows [][]value.Value) (
 	}
 	program, err := expression.CompileContext(ctx, j.Condition)
 	isRightMatched, pair := make([]bool, len(rightRows)), make(row, j.LeftWidth+j.RightWidth)
-	allowance := memory.NewAllowance(ctx)
+	allowance, pacer := memory.NewAllowance(ctx), cpu.NewPacer(ctx)
 	for leftIndex := 0; leftIndex < len(leftRows) && err == nil; leftIndex++ {
 		copy(pair, leftRows[leftIndex])
 		countBefore := len(joined)
 		for _, rightIndex := range candidates[leftIndex] {
+			if err := pacer.AddSteps(len(pair)); err != nil {
+				return nil, err
+			}
 			copy(pair[j.LeftWidth:], rightRows[rightIndex])
 			if truth, err := program.EvaluateRow(pair); err != nil {
 				return nil, err
@@ -79,7 +83,7 @@ func (j *Join) Apply(ctx context.Context, leftRows, rightRows [][]value.Value) (
 			joined = append(joined, slices.Clone(pair))
 		}
 		if err = CheckCellCount(len(joined), len(pair)); err == nil {
-			err = cmp.Or(ctx.Err(), allowance.Cover(int64(len(joined)*len(pair))*cellBytes))
+			err = cmp.Or(cpu.Yield(ctx), allowance.Cover(int64(len(joined)*len(pair))*cellBytes))
 		}
 	}
 	for index, right := range rightRows {

@@ -3,12 +3,14 @@
 package postprocess
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
 	"slices"
 	"unsafe"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/radix"
@@ -49,7 +51,9 @@ func ApplyToSourceRows(ctx context.Context, steps []plan.Step, rows [][]value.Va
 	}
 	isCollect := func(call plan.Call) bool { return call.Aggregate.Function == plan.Collect }
 	if len(steps) == 0 || steps[0].Group == nil || slices.ContainsFunc(steps[0].Group.Calls, isCollect) {
-		rows = SortSourceRows(rows)
+		if rows, err = sortSourceRows(ctx, rows); err != nil {
+			return nil, err
+		}
 		if len(steps) > 0 && isSourceOrder(steps[0].Sort) {
 			steps = steps[1:]
 		}
@@ -72,25 +76,31 @@ func isSourceOrder(order []plan.SortKey) bool {
 func compareRows(a, b row) int { return slices.CompareFunc(a, b, value.Compare) }
 
 // SortSourceRows returns a copy of rows in the order that the first step of a plan expects.
-// It sorts by the first bytes of the first cell, and compares only the rows that are equal in those.
 func SortSourceRows(rows [][]value.Value) [][]value.Value {
+	sorted, _ := sortSourceRows(context.Background(), rows) // The context never ends.
+	return sorted
+}
+
+// sortSourceRows sorts by the first bytes of the first cell, and compares only the rows that are equal in those.
+func sortSourceRows(ctx context.Context, rows []row) ([]row, error) {
 	if slices.IsSortedFunc(rows, compareRows) {
-		return slices.Clone(rows)
+		return slices.Clone(rows), nil
 	}
 	items, sorted := make([]radix.Item, 2*len(rows)), make([]row, len(rows))
 	for index, cells := range rows {
 		items[index] = radix.Item{Key: readSortPrefix(cells), Index: uint32(index)}
 	}
 	radix.Sort(items[:len(rows)], items[len(rows):])
+	pacer := cpu.NewPacer(ctx)
 	for start, end := 0, 0; start < len(rows); start = end {
 		for ; end < len(rows) && items[end].Key == items[start].Key; end++ {
 			sorted[end] = rows[items[end].Index]
 		}
-		if end-start > 1 {
-			slices.SortFunc(sorted[start:end], compareRows)
+		if err := cmp.Or(cpu.SortFunc(ctx, sorted[start:end], compareRows), pacer.AddSteps(end-start)); err != nil {
+			return nil, err
 		}
 	}
-	return sorted
+	return sorted, nil
 }
 
 // readSortPrefix returns a number that does not decrease in the order of compareRows.
@@ -106,9 +116,9 @@ func readSortPrefix(cells row) uint64 {
 // ApplySteps applies steps to rows, which it does not modify. A Series is limited to plan.MaxResultRows rows and MaxCells cells.
 // The reservation of ctx grows by the cells and texts that the steps compute, which the result may refer to.
 func ApplySteps(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_ [][]value.Value, err error) {
-	allowance := memory.NewAllowance(ctx)
+	allowance, pacer := memory.NewAllowance(ctx), cpu.NewPacer(ctx)
 	for index, step := range steps {
-		if err := allowance.Cover(countNewCells(step, rows) * cellBytes); err != nil {
+		if err := cmp.Or(pacer.AddSteps(len(rows)), allowance.Cover(countNewCells(step, rows)*cellBytes)); err != nil {
 			return nil, err
 		}
 		switch {
@@ -202,8 +212,12 @@ func projectRows(ctx context.Context, nodes []*expression.Node, rows []row) ([]r
 // computeCells returns the rows of projectRows, concatenated.
 func computeCells(ctx context.Context, nodes []*expression.Node, rows []row) ([]value.Value, error) {
 	cells, evaluator := make([]value.Value, len(rows)*len(nodes)), newCellEvaluator(ctx)
+	pacer := cpu.NewPacer(ctx)
 	for column, node := range nodes {
 		if node = node.TrimRelabeling(); node.Input > 0 {
+			if err := pacer.AddSteps(len(rows)); err != nil {
+				return nil, err
+			}
 			for index, source := range rows {
 				cells[index*len(nodes)+column] = source[node.Input-1]
 			}

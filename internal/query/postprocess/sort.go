@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -39,16 +40,24 @@ func sortIndexes(ctx context.Context, order []plan.SortKey, rows []row, maxCount
 	}
 	// The candidates are cut back whenever they have doubled. After that, most rows take a single comparison.
 	indexes, isFull := make([]int, 0, min(len(rows), 2*maxCount)), false
+	pacer := cpu.NewPacer(ctx)
 	for index := range rows {
 		if len(indexes) == 2*maxCount {
-			slices.SortFunc(indexes, compareIndexes)
+			if err := cpu.SortFunc(ctx, indexes, compareIndexes); err != nil {
+				return nil, nil, err
+			}
 			indexes, isFull = indexes[:maxCount], true
 		}
 		if !isFull || compareIndexes(index, indexes[maxCount-1]) < 0 {
 			indexes = append(indexes, index)
 		}
+		if err := pacer.AddSteps(len(order)); err != nil {
+			return nil, nil, err
+		}
 	}
-	slices.SortFunc(indexes, compareIndexes)
+	if err := cpu.SortFunc(ctx, indexes, compareIndexes); err != nil {
+		return nil, nil, err
+	}
 	return indexes[:min(len(indexes), maxCount)], keys, nil
 }
 

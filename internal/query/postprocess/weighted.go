@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -16,15 +17,24 @@ func computeWeightedAggregate(ctx context.Context, call plan.Call, rows []row) (
 	if pairs = slices.DeleteFunc(pairs, func(pair row) bool { return !pair[0].Valid }); len(pairs) == 0 {
 		return value.Value{}, err
 	}
+	if !call.Aggregate.Function.IsMergeable() {
+		if pairs, err = sortSourceRows(ctx, pairs); err != nil {
+			return value.Value{}, err
+		}
+	}
 	switch call.Aggregate.Function {
 	case plan.Mode:
-		return findWeightedMode(ctx, call, SortSourceRows(pairs))
+		return findWeightedMode(ctx, call, pairs)
 	case plan.Percentile:
-		return findWeightedPercentile(call.Aggregate, SortSourceRows(pairs)), nil
+		return findWeightedPercentile(call.Aggregate, pairs), nil
 	}
 	var state aggregate.State
+	pacer := cpu.NewPacer(ctx)
 	for _, pair := range pairs {
 		state.AddRepeated(call.Aggregate, pair[0].Key, uint64(pair[1].Key.Int()))
+		if err := pacer.AddSteps(1); err != nil {
+			return value.Value{}, err
+		}
 	}
 	return state.GetResult(call.Aggregate.Function)
 }

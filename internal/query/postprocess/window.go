@@ -1,9 +1,11 @@
 package postprocess
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -45,7 +47,7 @@ func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row
 	if err != nil {
 		return nil, err
 	}
-	extended := make([]row, len(rows))
+	extended, pacer := make([]row, len(rows)), cpu.NewPacer(ctx)
 	for _, members := range splitRuns(indexes, keys, len(call.Partition)) {
 		current := newPartition(call, arguments, members, splitRuns(members, keys, len(order)))
 		if call.Carry != nil {
@@ -63,7 +65,7 @@ func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row
 			if err == nil && call.Carry != nil {
 				result, err = applyCarry(call, result)
 			}
-			if err != nil {
+			if err = cmp.Or(err, pacer.AddSteps(1+len(rows[index]))); err != nil {
 				return nil, err
 			}
 			extended[index] = slices.Concat(rows[index], row{result})

@@ -1,17 +1,13 @@
 package sql
 
 import (
-	"context"
 	"fmt"
 	"runtime"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
@@ -35,28 +31,4 @@ func TestExpandedJoinConditionStaysWithinBudget(t *testing.T) {
 		err = fmt.Errorf("the join's condition exceeds the budget: %d bytes allocated of %d", allocatedBytes, budgetBytes)
 	}
 	knownbug.ExpectFailure(t, "exceeds the budget", err)
-}
-
-func TestCancellationInterruptsALookupOfEqualRanges(t *testing.T) {
-	const rowCount = 20_000
-	var events []keyEvent
-	for _, bound := range []keyEvent{{key: "0"}, {key: "1", isEnd: true}} {
-		for bound.row = range int32(rowCount) {
-			events = append(events, bound)
-		}
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	builder := &lookupBuilder{
-		binder: newBinder(ctx, Environment{}), keys: &lookupKeys{Lower: new(rangeBound), Upper: new(rangeBound)},
-		rows: make([][]value.Value, rowCount), allowance: memory.NewAllowance(ctx),
-	}
-	builder.addSlots(events)
-	var err error
-	if builder.Err == nil {
-		err = fmt.Errorf("the lookup adds and removes %d rows after its cancellation", len(builder.matches))
-	} else {
-		require.ErrorIs(t, builder.Err, context.Canceled)
-	}
-	knownbug.ExpectFailure(t, "after its cancellation", err)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/base/attachment"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -162,7 +163,7 @@ func (l *lookupBuilder) appendElement(writer *expression.ListWriter, element val
 
 func (l *lookupBuilder) buildLookup(columnCount int) *lookup {
 	events := l.listEvents()
-	slices.SortFunc(events, func(a, b keyEvent) int { return cmp.Or(strings.Compare(a.key, b.key), cmp.Compare(a.row, b.row)) })
+	l.Fail(cpu.SortFunc(l.ctx, events, func(a, b keyEvent) int { return cmp.Or(strings.Compare(a.key, b.key), cmp.Compare(a.row, b.row)) }))
 	l.addSlots(events)
 	built := &lookup{keys: l.slotKeys.Finish()}
 	l.slotKeys = expression.ListWriter{}
@@ -177,6 +178,9 @@ func (l *lookupBuilder) buildLookup(columnCount int) *lookup {
 		built.repeatedKey, built.rowLists = l.describeKey(l.rows[repeatedRow]), l.encodeRowLists()
 	}
 	for column := range columnCount {
+		if l.Fail(cpu.Yield(l.ctx)); l.Err != nil {
+			return newEmptyLookup(make([]timeOrigin, columnCount))
+		}
 		reservedBytes := int(l.byteCount)
 		built.columns = append(built.columns, l.encodeColumn(column, built.rowLists == nil))
 		l.keepOnly(reservedBytes + len(built.columns[column].Content))
@@ -215,7 +219,7 @@ func (l *lookupBuilder) listEvents() (events []keyEvent) {
 				prefix = expression.AppendKeyPrefix(prefix, keyType, cell.Key)
 			}
 		}
-		switch l.Fail(l.ctx.Err()); {
+		switch l.Fail(cpu.Yield(l.ctx)); {
 		case hasNull:
 		case readRange == nil:
 			events = append(events, keyEvent{key: string(prefix), row: int32(index)})
@@ -269,17 +273,15 @@ func (l *lookupBuilder) newRangeReader() func([]value.Value) (start, end string)
 
 // addSlots adds a slot for each distinct key of events, which are sorted.
 func (l *lookupBuilder) addSlots(events []keyEvent) {
-	var active []int32
-	for index := 0; index < len(events) && l.Err == nil; index++ {
-		event := events[index]
-		if position, _ := slices.BinarySearch(active, event.row); event.isEnd {
-			active = slices.Delete(active, position, position+1)
-		} else {
-			active = slices.Insert(active, position, event.row)
+	var active, previous []int32
+	pacer := cpu.NewPacer(l.ctx)
+	for start, end := 0, 0; start < len(events) && l.Err == nil; start = end {
+		for end < len(events) && events[end].key == events[start].key {
+			end++
 		}
-		if index+1 < len(events) && events[index+1].key == event.key {
-			continue
-		}
+		event := events[end-1]
+		active, previous = applyEvents(previous[:0], active, events[start:end]), active
+		l.Fail(pacer.AddSteps(end - start + len(active)))
 		l.appendElement(&l.slotKeys, value.Value{Key: value.Key(event.key), Valid: len(active) > 0})
 		l.matches = append(l.matches, active...)
 		l.slotEnds = append(l.slotEnds, int32(len(l.matches)))
@@ -290,6 +292,20 @@ func (l *lookupBuilder) addSlots(events []keyEvent) {
 			active = active[:0]
 		}
 	}
+}
+
+// applyEvents appends to result the ascending rows that match after events, which have one key and ascending rows. active has those before them.
+func applyEvents(result, active []int32, events []keyEvent) []int32 {
+	for _, event := range events {
+		position, _ := slices.BinarySearch(active, event.row)
+		result, active = append(result, active[:position]...), active[position:]
+		if event.isEnd {
+			active = active[1:]
+		} else {
+			result = append(result, event.row)
+		}
+	}
+	return append(result, active...)
 }
 
 func (l *lookupBuilder) listMatches(slot int) []int32 {
@@ -307,7 +323,9 @@ func (l *lookupBuilder) describeKey(row []value.Value) string {
 
 func (l *lookupBuilder) encodeRowLists() *attachment.Attachment {
 	var writer expression.ListWriter
+	pacer := cpu.NewPacer(l.ctx)
 	for slot := 0; slot < len(l.slotEnds) && l.Err == nil; slot++ {
+		l.Fail(pacer.AddSteps(1 + len(l.listMatches(slot))))
 		rows := mapSlice(l.listMatches(slot), func(row int32) value.Value { return value.NewInt(int64(row)) })
 		l.appendElement(&writer, value.New(value.NewArrayKey(rows)))
 	}

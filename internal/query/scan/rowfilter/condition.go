@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/query/plan"
-	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -109,9 +108,7 @@ func (c Conjunction) ClassifyPage(pageIndex int) Coverage {
 
 // MatchBlocks implements Matcher.
 func (c Conjunction) MatchBlocks(firstBlock int, masks []bitpack.Mask) {
-	for index := 0; index < len(c) && !AreEmpty(masks); index++ {
-		c[index].MatchBlocks(firstBlock, masks)
-	}
+	_ = c.matchOperands(context.Background(), firstBlock, masks) // The context never ends.
 }
 
 // PrefetchPages implements Matcher.
@@ -155,12 +152,7 @@ func (d disjunction) ClassifyPage(pageIndex int) Coverage {
 }
 
 func (d disjunction) MatchBlocks(firstBlock int, masks []bitpack.Mask) {
-	rejected := append(bufferpool.Get[bitpack.Mask](len(masks)), masks...)
-	defer bufferpool.Put(rejected)
-	for index := 0; index < len(d) && !AreEmpty(rejected); index++ {
-		negate(d[index].Matcher).MatchBlocks(firstBlock, rejected)
-	}
-	removeMasks(masks, rejected)
+	_ = d.matchOperands(context.Background(), firstBlock, masks) // The context never ends.
 }
 
 func (d disjunction) PrefetchPages(pageIndexes []int) { Conjunction(d).PrefetchPages(pageIndexes) }
@@ -183,10 +175,7 @@ func (n negation) ClassifyPage(pageIndex int) Coverage {
 }
 
 func (n negation) MatchBlocks(firstBlock int, masks []bitpack.Mask) {
-	matches := append(bufferpool.Get[bitpack.Mask](len(masks)), masks...)
-	defer bufferpool.Put(matches)
-	n.Matcher.MatchBlocks(firstBlock, matches)
-	removeMasks(masks, matches)
+	_ = n.matchOperands(context.Background(), firstBlock, masks) // The context never ends.
 }
 
 func removeMasks(masks, removed []bitpack.Mask) {

@@ -96,7 +96,10 @@ func (f *Filter) scanPageRange(ctx context.Context, startPage, endPage int, colu
 					return
 				}
 				masks := AppendFullMasks(buffer, f.Segment, pageIndex)
-				if f.MatchBlocks(pageIndex*segment.PageBlocks, masks); !AreEmpty(masks) && !yield(pageIndex, masks) {
+				if MatchBlocksContext(ctx, f.Matcher, pageIndex*segment.PageBlocks, masks) != nil {
+					return
+				}
+				if !AreEmpty(masks) && !yield(pageIndex, masks) {
 					return
 				}
 			}
@@ -165,7 +168,9 @@ func (f *Filter) Refine(ctx context.Context, rows *Selection) *Selection {
 			firstBlock, _ := spans[0].clipToPage(pageIndex)
 			_, endBlock := spans[len(spans)-1].clipToPage(pageIndex)
 			masks := expandSpans(spans, firstBlock, buffer[:endBlock-firstBlock])
-			f.MatchBlocks(firstBlock, masks)
+			if MatchBlocksContext(ctx, f.Matcher, firstBlock, masks) != nil {
+				break
+			}
 			result.addMasks(firstBlock, masks)
 		}
 	}

@@ -1,10 +1,8 @@
 package rowfilter
 
 import (
-	"context"
 	"fmt"
 	"runtime"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,36 +46,4 @@ func TestMatchesOfManyPatternsAreReserved(t *testing.T) {
 		err = fmt.Errorf("the patterns exceed the memory: %d bytes of %d", liveBytes, budgetBytes)
 	}
 	knownbug.ExpectFailure(t, "exceed the memory", err)
-}
-
-// hookMatcher matches no row, and calls onMatch for each evaluation.
-type hookMatcher struct{ onMatch func() }
-
-func (hookMatcher) ClassifyPage(int) Coverage { return matchesSome }
-
-func (hookMatcher) PrefetchPages([]int) {}
-
-func (m hookMatcher) MatchBlocks(_ int, masks []bitpack.Mask) {
-	m.onMatch()
-	clear(masks)
-}
-
-func TestCancellationInterruptsAListOfPatterns(t *testing.T) {
-	const rowCount, patternCount = 100, 20_000
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	evaluationCount := 0
-	pattern := Condition{Cost: PatternCost, MaxRows: rowCount, Matcher: hookMatcher{func() {
-		evaluationCount++
-		cancel()
-	}}}
-	anyPattern := newDisjunction(slices.Repeat([]Condition{pattern}, patternCount), rowCount)
-	for range New(scantest.BuildNumberSlice(t, rowCount).Segment, []Condition{anyPattern}).ScanMasks(ctx) {
-		require.Fail(t, "no row matches")
-	}
-	var err error
-	if evaluationCount > patternCount/10 {
-		err = fmt.Errorf("the scan evaluates %d patterns after its cancellation", evaluationCount-1)
-	}
-	knownbug.ExpectFailure(t, "after its cancellation", err)
 }

@@ -108,7 +108,7 @@ func (r *lazyRows) testBlocks(ctx context.Context, blocks bitpack.Set) {
 		if r.filter.ClassifyPage(pageIndex) == rowfilter.MatchesNone {
 			clear(masks)
 		} else {
-			r.filter.MatchBlocks(firstBlock, masks)
+			segment.RaiseReadError(rowfilter.MatchBlocksContext(ctx, r.filter.Matcher, firstBlock, masks))
 		}
 		for block := range blocks[pageIndex : pageIndex+1].ScanValues() {
 			*getBlockMask(r.bitmap, firstBlock+block) = masks[block]
