@@ -132,7 +132,7 @@ The simulation gives each worker process one of the three modes.
 | A repair's incomplete copy, a crash, a full disk | The duplicate fails, and nobody is suspected. | `TestFailedDuplicateLeavesTheTaskToItsWorker` has the first two |
 | The memory budget | A duplicate reserves as a job of its own, and is refused above a quarter of the limit. No round after a failed one has any. | The same test has the refusal |
 | Load, long or unequal tasks | No duplicate starts. A usually late worker's does start in a long round, and waits for an idle core. | `TestRoundsWithoutIdleCapacityOrLateTasksHaveNoDuplicates` |
-| Byte counts | The caller counts the request and the cancellation. The answer to one in the last round may arrive after its report, and is not collected. | `TestReportedBytesLackAtMostTheAnswersToCanceledDuplicates` |
+| Byte counts | The caller counts the request and the cancellation. It reports the answer to the cancellation [in advance](byte-counts.md). | `TestReportedBytesIncludeTheAnswersToCanceledDuplicates` |
 | The limit of 1% | Only rounds below 1/4,000 of the raw size have duplicates. | `TestDuplicatesAreReportedAndNeedARawSizeFarAboveTheirBytes` |
 | Zones | Each duplicate crosses between zones, and a quarter to a third of the replay's tasks have one. Between distant zones it mostly loses. | Not measured |
 

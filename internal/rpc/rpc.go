@@ -96,8 +96,8 @@ type Meter struct {
 	Sent, Received atomic.Uint64
 
 	mu sync.Mutex
-	// lateAnswers has a channel for each canceled call whose answer may still arrive.
-	lateAnswers []<-chan struct{}
+	// lateAnswers has an element for each canceled call whose answer may still arrive.
+	lateAnswers []lateAnswer
 }
 
 type meterKey struct{}

@@ -33,34 +33,51 @@ func CountWireBytes(transport Transport, payloadBytes int) uint64 {
 	return uint64(payloadBytes)
 }
 
-// ExpectLateAnswer is called by a transport for a canceled call. It closes done once it has counted the answer, or knows that none will come.
-func (m *Meter) ExpectLateAnswer(done <-chan struct{}) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.lateAnswers = append(slices.DeleteFunc(m.lateAnswers, isClosed), done)
+type lateAnswer struct {
+	done          <-chan struct{}
+	expectedBytes uint64
 }
 
-func isClosed(done <-chan struct{}) bool {
+func (a lateAnswer) isCounted() bool {
 	select {
-	case <-done:
+	case <-a.done:
 		return true
 	default:
 		return false
 	}
 }
 
+// ExpectLateAnswer is called by a transport for a canceled call. It closes done once it has counted the answer, or knows that none will come.
+// expectedBytes is the size of the answer to a cancellation, which arrives unless the recipient has already sent its reply.
+func (m *Meter) ExpectLateAnswer(done <-chan struct{}, expectedBytes uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.lateAnswers = append(slices.DeleteFunc(m.lateAnswers, lateAnswer.isCounted), lateAnswer{done, expectedBytes})
+}
+
+// CountExpectedBytes returns GetTotalBytes plus the expected size of the late answers that have not arrived.
+func (m *Meter) CountExpectedBytes() uint64 {
+	byteCount := m.GetTotalBytes()
+	for _, answer := range m.listLateAnswers() {
+		if !answer.isCounted() {
+			byteCount += answer.expectedBytes
+		}
+	}
+	return byteCount
+}
+
 // WaitForLateAnswers returns once m has counted the answers to the calls that were canceled so far, or ctx has ended.
 func (m *Meter) WaitForLateAnswers(ctx context.Context) {
-	for _, done := range m.listLateAnswers() {
+	for _, answer := range m.listLateAnswers() {
 		select {
-		case <-done:
+		case <-answer.done:
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (m *Meter) listLateAnswers() []<-chan struct{} {
+func (m *Meter) listLateAnswers() []lateAnswer {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Clone(m.lateAnswers)

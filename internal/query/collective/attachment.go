@@ -8,7 +8,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
-	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -53,7 +52,7 @@ func (n *Node) fetchAttachments(ctx context.Context, request *request) (_ contex
 	var acquired []*attachment.Attachment
 	release = func() { n.attachments.Release(acquired...) }
 	for _, digest := range request.attachments {
-		found, err := n.fetchAttachment(ctx, digest, request.sender)
+		found, err := n.fetchAttachment(withCaller(ctx, request.senderID), digest, request.sender)
 		if err != nil {
 			return nil, release, err
 		}
@@ -91,7 +90,7 @@ func (n *Node) serveAttachment(_ context.Context, digest *attachment.Digest) (*[
 	return &found.Content, nil
 }
 
-// writeAttachments also writes what a leaf needs to fetch them, and to count those bytes.
+// writeAttachments also writes what a leaf needs to fetch them.
 func (r *request) writeAttachments(writer *wire.Writer) {
 	writer.PutCount(len(r.attachments))
 	for index := range r.attachments {
@@ -100,7 +99,6 @@ func (r *request) writeAttachments(writer *wire.Writer) {
 	if r.role == roleLeaf && len(r.attachments) > 0 {
 		writer.PutString(r.sender.Name)
 		writer.PutString(r.sender.Address)
-		writer.PutUint(uint64(r.recipient))
 	}
 }
 
@@ -112,6 +110,5 @@ func (r *request) readAttachments(reader *wire.Reader) {
 	}
 	if r.role == roleLeaf && len(r.attachments) > 0 {
 		r.sender = rpc.Peer{Name: reader.ReadString(), Address: reader.ReadString()}
-		r.recipient = snapshot.WorkerID(reader.ReadUint())
 	}
 }

@@ -287,21 +287,23 @@ func TestUsuallyLateWorkerLosesItsRoleAndGetsItsDuplicateAtOnce(t *testing.T) {
 	})
 }
 
-func TestReportedBytesLackAtMostTheAnswersToCanceledDuplicates(t *testing.T) {
+func TestReportedBytesIncludeTheAnswersToCanceledDuplicates(t *testing.T) {
 	runWithDuplicates(t, 100, TiedDuplicates, func(t *testing.T, c *duplicateCluster) {
-		var networkBytes, unansweredBytes atomic.Uint64
+		var canceledCount atomic.Uint64
 		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
-			networkBytes.Add(uint64(len(message.Payload) + simnet.FrameBytes))
 			if message.IsReply && len(message.Payload) == 0 {
-				unansweredBytes.Add(simnet.FrameBytes)
+				canceledCount.Add(1)
 			}
 			return simnet.Verdict{}
 		})
 		stats, _ := c.requireRound("wide")
-		require.Positive(t, unansweredBytes.Load())
-		// The filter sees neither cancellations nor the texts of errors.
-		require.GreaterOrEqual(t, stats.Bytes, networkBytes.Load()-unansweredBytes.Load())
-		require.LessOrEqual(t, stats.Bytes, networkBytes.Load()+stats.DuplicateCount*uint64(simnet.FrameBytes+len(context.Canceled.Error())))
+		time.Sleep(time.Second) // The answers to the cancellations arrive.
+		require.Positive(t, canceledCount.Load())
+		var meteredBytes uint64
+		for _, worker := range c.workers {
+			meteredBytes += worker.node.ledger.getRecord(Account{}).meter.GetTotalBytes()
+		}
+		require.Equal(t, meteredBytes, stats.Bytes)
 	})
 }
 

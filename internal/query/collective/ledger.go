@@ -20,7 +20,7 @@ type Account [4]byte
 // NewAccount returns the account with the given number.
 func NewAccount(number uint32) Account { return Account(binary.LittleEndian.AppendUint32(nil, number)) }
 
-// Origin names the query for which a worker makes a call, and that worker.
+// Origin names the query for which a worker makes a call, and the worker that reports the call: see isReportedByRecipient.
 type Origin struct {
 	_       struct{} `cbor:",toarray"`
 	Account Account
@@ -34,10 +34,16 @@ func WithOrigin(ctx context.Context, origin Origin) context.Context {
 	return context.WithValue(ctx, originKey{}, origin)
 }
 
-func getAccount(ctx context.Context) Account {
+func getOrigin(ctx context.Context) Origin {
 	origin, _ := ctx.Value(originKey{}).(Origin)
-	return origin.Account
+	return origin
 }
+
+func getAccount(ctx context.Context) Account { return getOrigin(ctx).Account }
+
+// isReportedByRecipient reports whether the ledgers count a call of method as if its recipient had made it.
+// Only parents report bytes, and the fetch of an attachment is the only call that a leaf makes. Its recipient is the caller's parent.
+func isReportedByRecipient(method rpc.Method) bool { return method == methodFetchAttachment }
 
 // withCaller returns a context whose calls are those of caller, for the account of ctx.
 func withCaller(ctx context.Context, caller snapshot.WorkerID) context.Context {
@@ -114,15 +120,19 @@ func (l *Ledger) getRecord(account Account) *trafficRecord {
 
 // Call implements rpc.Transport for the methods of Ledger.Handle. It puts the Origin of ctx before the request.
 func (l *Ledger) Call(ctx context.Context, peer rpc.Peer, lane rpc.Lane, method rpc.Method, request []byte) ([]byte, error) {
-	origin, _ := ctx.Value(originKey{}).(Origin)
+	origin := getOrigin(ctx)
 	record := l.getRecord(origin.Account)
+	meter := &record.meter
+	if isReportedByRecipient(method) {
+		meter = l.getServedMeter(origin)
+	}
 	// The lowest bit marks a call to the worker itself, which moves no bytes.
 	header := uint64(origin.Caller) << 1
 	if peer.Name == l.self.Name {
 		header |= 1
 	}
 	prefix := binary.AppendUvarint(origin.Account[:], header)
-	reply, err := l.transport.Call(rpc.WithMeter(ctx, &record.meter), peer, lane, method, slices.Concat(prefix, request))
+	reply, err := l.transport.Call(rpc.WithMeter(ctx, meter), peer, lane, method, slices.Concat(prefix, request))
 	if err != nil && ctx.Err() != nil {
 		record.hasCanceledCall.Store(true)
 	}
@@ -151,7 +161,12 @@ func (l *Ledger) Handle(mux *rpc.Mux, method rpc.Method, handler rpc.Handler) {
 		if ctx = WithOrigin(ctx, origin); header&1 == 1 {
 			return handler(ctx, payload)
 		}
-		meter := l.getServedMeter(origin)
+		var meter *rpc.Meter
+		if isReportedByRecipient(method) {
+			meter = &l.getRecord(origin.Account).meter
+		} else {
+			meter = l.getServedMeter(origin)
+		}
 		meter.Received.Add(rpc.CountWireBytes(l.transport, len(request)))
 		if rpc.SetAnswerMeter(ctx, meter) {
 			return handler(ctx, payload)
@@ -180,26 +195,51 @@ func (l *Ledger) getServedMeter(origin Origin) *rpc.Meter {
 // TakeUnreportedBytes returns what the worker's calls for account have moved since its last report, for a reply to report.
 func (l *Ledger) TakeUnreportedBytes(account Account) uint64 {
 	record := l.getRecord(account)
-	record.mu.Lock()
-	defer record.mu.Unlock()
-	byteCount := record.meter.GetTotalBytes() - record.reportedBytes
-	record.reportedBytes += byteCount
+	return record.takeUnreportedBytes(record.meter.GetTotalBytes())
+}
+
+// takeUnreportedBytes returns the part of calledBytes that no reply has reported. An earlier report may have included expected answers.
+func (r *trafficRecord) takeUnreportedBytes(calledBytes uint64) uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	byteCount := r.countUnreportedBytesLocked(calledBytes)
+	r.reportedBytes += byteCount
 	return byteCount
 }
 
-// reportBytes adds to stats what the node has moved for the Origin of ctx since its last report.
+func (r *trafficRecord) countUnreportedBytesLocked(calledBytes uint64) uint64 {
+	return calledBytes - min(r.reportedBytes, calledBytes)
+}
+
+// countLinkBytes returns the bytes of the calls that the worker has made or served.
+func (r *trafficRecord) countLinkBytes() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	byteCount := r.meter.GetTotalBytes()
+	for _, entry := range r.served {
+		byteCount += entry.meter.GetTotalBytes()
+	}
+	return byteCount
+}
+
+// reportBytes adds to stats what the node has moved for the Origin of ctx since its last report. It is about to send replyBytes more.
 // A leaf leaves the bytes of the node's calls to its replies as a parent, since only the loss of those is noticed.
-func (n *Node) reportBytes(ctx context.Context, session *Session, round *envelope, isLeaf bool, stats *Stats) {
-	origin, _ := ctx.Value(originKey{}).(Origin)
+func (n *Node) reportBytes(ctx context.Context, session *Session, round *envelope, isLeaf bool, replyBytes uint64, stats *Stats) {
+	origin := getOrigin(ctx)
 	record := n.ledger.getRecord(origin.Account)
 	stats.DiskBytes += uint64(session.accesses.takeDiskBytes())
-	stats.MaxNodeBytes = max(stats.MaxNodeBytes, record.meter.GetTotalBytes()+session.servedBytes.Load())
+	stats.MaxNodeBytes = max(stats.MaxNodeBytes, record.countLinkBytes()+replyBytes)
 	if isLeaf {
 		return
 	}
-	stats.Bytes += n.ledger.TakeUnreportedBytes(origin.Account)
-	// Nearly every parent cancels a duplicate or its rival. Waiting for those answers would cost the time that the duplicates save.
-	if record.hasCanceledCall.Swap(false) && round.duplicateMode == NoDuplicates {
+	hasCanceledCall := record.hasCanceledCall.Swap(false)
+	if round.duplicateMode != NoDuplicates {
+		// Nearly every parent cancels a duplicate or its rival. Waiting for those answers would cost the time that the duplicates save.
+		stats.Bytes += record.takeUnreportedBytes(record.meter.CountExpectedBytes())
+		return
+	}
+	stats.Bytes += record.takeUnreportedBytes(record.meter.GetTotalBytes())
+	if hasCanceledCall {
 		stats.CancelingWorkers = computeUnion(stats.CancelingWorkers, []snapshot.WorkerID{origin.Caller})
 	}
 }

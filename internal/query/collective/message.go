@@ -89,9 +89,10 @@ type request struct {
 	rows []gridRow
 	// sender has the Directory. Leaves need it only for attachments.
 	sender rpc.Peer
-	// recipient is the Origin.Caller of the calls that the request causes. Leaves make none.
+	// recipient is the Origin.Caller of the calls that the request causes. Leaves report none.
 	recipient snapshot.WorkerID
-	// arrivalTime is not encoded.
+	// senderID and arrivalTime are not encoded.
+	senderID    snapshot.WorkerID
 	arrivalTime time.Time
 }
 

@@ -179,7 +179,7 @@ func (r *Root) gatherRound(
 		r.recordCallers(&p.envelope, gathered.delegates)
 		stats.Add(gathered.stats)
 		stats.Profile = gathered.stats.Profile
-		r.node.reportBytes(ctx, r.session, &shared, false, &stats)
+		r.node.reportBytes(ctx, r.session, &shared, false, 0, &stats)
 		hasTimeLeft := !stats.HasTimedOut && (r.deadline.IsZero() || time.Now().Before(r.deadline))
 		if err != nil && !IsPermanent(err) && errors.Is(context.Cause(tryContext), errSilentZone) {
 			continue
@@ -207,7 +207,7 @@ func (r *Root) recordCallers(round *envelope, delegates []snapshot.WorkerID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.mu.callers = computeUnion(r.mu.callers, append(delegates, round.root))
-	r.mu.hasOtherCallers = r.mu.hasOtherCallers || round.isNarrow || round.pieceCount > 0 || len(round.attachments) > 0
+	r.mu.hasOtherCallers = r.mu.hasOtherCallers || round.isNarrow || round.pieceCount > 0
 }
 
 // ListCallers returns the workers that may have made calls in the finished rounds, for CollectCallerTraffic.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// frameOverheadBytes approximates the framing of a served call, which only its caller meters.
+	// frameOverheadBytes approximates the framing of a reply, which the transport meters only after its stats are encoded.
 	frameOverheadBytes = 20
 	// mergeMemoryFactor is the memory that decoding, merging and encoding partial results takes, per byte of them.
 	mergeMemoryFactor = 3
@@ -33,7 +33,8 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 	if err != nil {
 		return nil, fmt.Errorf("collective request: %w", err)
 	}
-	ctx, request.arrivalTime = withCaller(ctx, request.recipient), arrivalTime
+	request.senderID, request.arrivalTime = getOrigin(ctx).Caller, arrivalTime
+	ctx = withCaller(ctx, request.recipient)
 	session := n.sessions.open(request.query, request.finished)
 	defer n.sessions.release(session)
 	var meter *taskMeter
@@ -55,10 +56,11 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 	if err := cmp.Or(checkEpoch(ctx), err); err != nil {
 		return nil, err
 	}
+	var replyBytes uint64
 	if !request.isLocal {
-		session.servedBytes.Add(uint64(len(encoded) + len(reply.partial) + frameOverheadBytes))
+		replyBytes = uint64(len(reply.partial) + frameOverheadBytes)
 	}
-	n.reportBytes(ctx, session, &request.envelope, request.role == roleLeaf, &reply.stats)
+	n.reportBytes(ctx, session, &request.envelope, request.role == roleLeaf, replyBytes, &reply.stats)
 	if request.role == roleLeaf {
 		reply.stats.ServiceTime = session.job.TakeServiceTime()
 	}

@@ -2,7 +2,6 @@ package collective
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -22,12 +21,10 @@ type Session struct {
 	memory   *memory.Reservation
 	accesses sessionAccesses
 	// stopwatch is nil unless the query is profiled.
-	stopwatch *stopwatch.Stopwatch
-	// servedBytes counts the requests that the node served, and their replies.
-	servedBytes atomic.Uint64
-	tasks       taskTracker
-	calls       callTable
-	duplicates  duplicateTable
+	stopwatch  *stopwatch.Stopwatch
+	tasks      taskTracker
+	calls      callTable
+	duplicates duplicateTable
 
 	// values belongs to the operators.
 	values, leafResults, relayResults valueCache

@@ -139,7 +139,7 @@ func (l *Ledger) serveTraffic(ctx context.Context, request *TrafficRequest) (*Tr
 	record.mu.Lock()
 	defer record.mu.Unlock()
 	calledBytes := record.meter.GetTotalBytes()
-	traffic := &Traffic{UnreportedBytes: calledBytes - record.reportedBytes}
+	traffic := &Traffic{UnreportedBytes: record.countUnreportedBytesLocked(calledBytes)}
 	for _, entry := range record.served {
 		traffic.Served = append(traffic.Served, callerBytes{Caller: entry.caller, Bytes: entry.meter.GetTotalBytes()})
 	}

@@ -183,6 +183,7 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 
 // FindAnswer returns the answer. While data is missing it tries again until the deadline
 // of ctx, and then fails with errcode.ShardUnavailable. On a worker that is cut off, it fails with errcode.Unreachable instead.
+// An error that follows the admission comes with an Answer without rows, which has the cost of the failed query.
 func (d *Dispatcher) FindAnswer(ctx context.Context, request Request) (*Answer, error) {
 	methods := []driver.Method{driver.MethodShuffle, driver.MethodTPUT, driver.MethodBisection}
 	if request.Method != "" && !slices.Contains(methods, driver.Method(request.Method)) {
@@ -206,9 +207,10 @@ func (d *Dispatcher) FindAnswer(ctx context.Context, request Request) (*Answer, 
 	reply, err := q.runOrMerge(rpc.WithMeter(ctx, &q.meter), ticket)
 	q.stats.QueueTime, q.stats.Elapsed = ticket.waitTime, time.Since(startTime)
 	if errcode.Get(err) == errcode.Timeout {
-		return nil, q.explainTimeout(ctx, err)
-	} else if err != nil {
-		return nil, err
+		err = q.explainTimeout(ctx, err)
+	}
+	if err != nil {
+		return &Answer{query: q}, err
 	}
 	d.offerWarmup(&q.request, time.Since(startTime)-ticket.waitTime)
 	return &Answer{Rows: reply.Rows, query: q}, nil

@@ -55,7 +55,7 @@ func (e *Endpoint) Call(ctx context.Context, peer rpc.Peer, _ rpc.Lane, method r
 		return result.reply, result.err
 	case <-ctx.Done():
 		call.meter.Sent.Add(FrameBytes)
-		call.meter.ExpectLateAnswer(call.done)
+		call.meter.ExpectLateAnswer(call.done, uint64(FrameBytes+len(context.Canceled.Error())))
 		cancelHandler()
 		return nil, ctx.Err()
 	case <-e.lifetime.Done():

@@ -80,7 +80,8 @@ func (c *clientConnection) call(ctx context.Context, method rpc.Method, request 
 		return nil, ctx.Err()
 	}
 	if call.meter != nil {
-		call.meter.ExpectLateAnswer(call.done)
+		answer := newAnswer(id, method, nil, context.Canceled)
+		call.meter.ExpectLateAnswer(call.done, c.transport.CountWireBytes(len(answer.payload)))
 	}
 	if c.isPending(id) {
 		c.outbox.send(frame{id: id, kind: cancelFrame, method: method, meter: call.meter})

@@ -109,6 +109,7 @@ func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) (_ [][
 	if err := table.view.CheckWindow(query.Window); err != nil {
 		return nil, err
 	}
+	e.stats.collectFailedPlan(ctx)
 	timeColumn, _ := table.Schema.FindTimeColumn()
 	answer, err := e.coordinator.dispatcher.FindAnswer(attachment.WithList(ctx, query.Attachments), dispatch.Request{
 		Query: query, Manifest: table.view.Manifest, NoCache: e.request.NoCache, Method: e.request.Method, IsProfiled: e.request.IsProfiled,
@@ -117,6 +118,7 @@ func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) (_ [][
 		Generation: e.coordinator.catalog.GetConsensusStatus().Generation, TimeColumn: timeColumn.ID, CachePartition: getCachePartition(e.request.User),
 	})
 	if err != nil {
+		e.stats.failedPlan = answer
 		return nil, err
 	}
 	e.stats.startCollection(ctx, answer)
@@ -149,7 +151,11 @@ func (e *selectExecution) refreshManifest(ctx context.Context, table *queriedTab
 
 // bindStatement also computes the parts of statement that no worker runs, within the memory of the result.
 func (e *selectExecution) bindStatement(ctx context.Context, statement *sql.Select) (*sql.Bound, error) {
-	return sql.Bind(memory.WithReservation(ctx, e.request.ResultMemory), statement, e.environment)
+	bound, err := sql.Bind(memory.WithReservation(ctx, e.request.ResultMemory), statement, e.environment)
+	if err == nil {
+		e.stats.collectFailedPlan(ctx)
+	}
+	return bound, err
 }
 
 // run binds and runs statement.

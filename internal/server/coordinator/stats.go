@@ -13,6 +13,9 @@ type statsCollector struct {
 	// collections is in the order of the plans.
 	collections []*statsCollection
 	running     panics.WaitGroup
+	// failedPlan is the latest plan if it has failed, and otherwise nil. Its collection starts only if the statement continues,
+	// so that a failed statement costs no further round.
+	failedPlan *dispatch.Answer
 }
 
 type statsCollection struct {
@@ -26,6 +29,14 @@ func (c *statsCollector) startCollection(ctx context.Context, answer *dispatch.A
 	collection := &statsCollection{cancel: cancel}
 	c.collections = append(c.collections, collection)
 	c.running.Go(func() { collection.stats = answer.CollectStats(ctx) })
+}
+
+// collectFailedPlan starts the collection of failedPlan, which the statement has replaced by another plan.
+func (c *statsCollector) collectFailedPlan(ctx context.Context) {
+	if c.failedPlan != nil {
+		c.startCollection(ctx, c.failedPlan)
+		c.failedPlan = nil
+	}
 }
 
 // waitForTotal returns the sum over all plans. It must precede cancelCollections.

@@ -2,7 +2,6 @@ package dispatch_test
 
 import (
 	"context"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestNetworkBytesIncludeEveryTransferOfALookup(t *testing.T) {
@@ -46,9 +44,8 @@ func TestNetworkBytesIncludeEveryTransferOfALookup(t *testing.T) {
 		defer cancel()
 		result, err := c.dispatcher.Run(ctx, dispatch.Request{Query: bound.Query, Manifest: c.manifest})
 		require.NoError(t, err)
-		if result.Stats.NetworkBytes < sentBytes.Load() {
-			err = fmt.Errorf("NetworkBytes is %d, expected at least the %d sent bytes", result.Stats.NetworkBytes, sentBytes.Load())
-		}
-		knownbug.ExpectFailure(t, "expected at least", err)
+		// The filter sees neither cancellations nor the texts of errors.
+		require.GreaterOrEqual(t, result.Stats.NetworkBytes, sentBytes.Load())
+		require.InEpsilon(t, sentBytes.Load(), result.Stats.NetworkBytes, 0.01)
 	})
 }
