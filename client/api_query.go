@@ -22,6 +22,7 @@ type QueryRequest struct {
 	// Parameters holds the values of $1, $2 and so on, as in Receipt.Parameters.
 	Parameters json.RawMessage `json:"parameters,omitempty"`
 	// Receipt is the ID of a receipt that this request repeats. The statement then sees the columns, settings and system relations of that run.
+	// SQL and Parameters default to those of the receipt.
 	Receipt string `json:"receipt,omitempty"`
 }
 

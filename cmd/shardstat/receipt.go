@@ -93,9 +93,9 @@ func verifyReceipt(command *cobra.Command, cluster *client.Client, id string, ti
 	if err != nil {
 		return err
 	}
+	// The coordinator takes the SQL and the parameters from the receipt. As JSON, they can exceed the limit of a request.
 	result, err := cluster.Query(command.Context(), client.QueryRequest{
-		SQL: receipt.SQL, Parameters: receipt.Parameters, Snapshot: receipt.Snapshot, TimeZone: receipt.TimeZone, NoCache: true,
-		Receipt: receipt.ID, TimeoutMS: timeout.Milliseconds(),
+		Snapshot: receipt.Snapshot, TimeZone: receipt.TimeZone, NoCache: true, Receipt: receipt.ID, TimeoutMS: timeout.Milliseconds(),
 	})
 	if err != nil {
 		return fmt.Errorf("run the query of receipt %s again: %w", receipt.ID, err)

@@ -86,11 +86,28 @@ func (c *snapshotCatalog) FindRelation(ctx context.Context, name string) (*sql.T
 	} else if relation.SQLView == nil {
 		table, err := c.addTable(relation.Table, grant)
 		return table, nil, err
-	} else if err := c.restriction.CheckTable(relation.SQLView.Describe()); err != nil {
+	} else if err := c.checkView(ctx, relation.SQLView); err != nil {
 		return nil, nil, err
 	}
 	c.views = append(c.views, relation.SQLView)
 	return nil, relation.SQLView, nil
+}
+
+// checkView lets the grant of a view apply to its earlier definitions too, since a view is changed by dropping and creating it.
+// It reveals no further row, because each source of such a definition needs a grant of its own.
+func (c *snapshotCatalog) checkView(ctx context.Context, view *schema.View) error {
+	refusal := c.restriction.CheckTable(view.Describe())
+	if refusal == nil || c.isNew {
+		return refusal
+	}
+	if !c.current.restriction.IsRestricted() { // The restriction is that of a repeated receipt, whose token has passed this check.
+		return nil
+	}
+	_, currentView, err := c.current.FindRelation(ctx, view.Name)
+	if err == nil && currentView == nil {
+		return refusal
+	}
+	return err
 }
 
 // findTable returns the first table that matches, or nil.
@@ -126,7 +143,7 @@ func (c *snapshotCatalog) addTable(view *service.View, grant *auth.TableGrant) (
 // listUsedGrants returns the grants of the tables and views that the statement has named.
 func (c *snapshotCatalog) listUsedGrants() auth.Restriction {
 	return slices.DeleteFunc(slices.Clone(c.restriction), func(grant auth.TableGrant) bool {
-		return c.getTable(grant.ID) == nil && !slices.ContainsFunc(c.views, func(view *schema.View) bool { return view.ID == grant.ID })
+		return c.getTable(grant.ID) == nil && !slices.ContainsFunc(c.views, func(view *schema.View) bool { return view.Name == grant.Name })
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/client"
@@ -129,6 +130,27 @@ func truncateRows(rows [][]*string) [][]*string {
 	return rows
 }
 
+// listRequiredGrants returns stored.Grants, with the current ID of each view that restriction allows; see checkView.
+func (c *Coordinator) listRequiredGrants(ctx context.Context, stored *storedReceipt, restriction auth.Restriction) (auth.Restriction, error) {
+	// A statement that has read the system relations has all grants of its token, so Table and JoinedTables do not identify the views.
+	if !restriction.IsRestricted() || stored.System != nil && stored.System.Tables != nil {
+		return stored.Grants, nil
+	}
+	grants := slices.Clone(stored.Grants)
+	for index, grant := range grants {
+		if grant.ID == stored.Table || slices.Contains(stored.JoinedTables, grant.ID) {
+			continue
+		}
+		_, view, err := currentCatalog{c.catalog, restriction}.FindRelation(ctx, grant.Name)
+		if err == nil && view != nil {
+			grants[index].ID = view.ID
+		} else if err != nil && errcode.Get(err) != errcode.Forbidden {
+			return nil, err
+		}
+	}
+	return grants, nil
+}
+
 // readReceipt treats a receipt as missing unless the holder of restriction could have run its statement with the same result.
 func (c *Coordinator) readReceipt(ctx context.Context, id string, restriction auth.Restriction) (*storedReceipt, error) {
 	encoded, err := c.catalog.GetReceipt(ctx, id)
@@ -139,7 +161,11 @@ func (c *Coordinator) readReceipt(ctx context.Context, id string, restriction au
 	if err := wire.Unmarshal(encoded, &stored); err != nil {
 		return nil, fmt.Errorf("receipt %s: %w", id, err)
 	}
-	if !restriction.Includes(stored.Grants) {
+	requiredGrants, err := c.listRequiredGrants(ctx, &stored, restriction)
+	if err != nil {
+		return nil, err
+	}
+	if !restriction.Includes(requiredGrants) {
 		return nil, errcode.New(errcode.NotFound, "receipt %q does not exist", id)
 	}
 	for _, grant := range stored.Grants {

@@ -27,7 +27,7 @@ func newCoordinatorRouter(config Config, node *coordinator.Coordinator) *router 
 	r.addEndpoint("POST /v1/query", auth.Read, func(incoming *request) (any, error) {
 		sqlMemory := config.Memory.NewReservation(memory.SQL, "the SQL text")
 		defer sqlMemory.Release()
-		queryRequest, err := parseQueryRequest(incoming, sqlMemory)
+		queryRequest, err := parseQueryRequest(incoming, node, sqlMemory)
 		if errcode.Get(err) == errcode.TooLarge && incoming.role >= auth.Write {
 			// The statement may be a change, for which another coordinator has the memory.
 			return nil, node.GetCatalog().RefuseChange(incoming.Context(), err)
@@ -85,10 +85,19 @@ func checkSQLText(text string) error {
 	return nil
 }
 
-func parseQueryRequest(incoming *request, sqlMemory *memory.Reservation) (*coordinator.Request, error) {
+func parseQueryRequest(incoming *request, node *coordinator.Coordinator, sqlMemory *memory.Reservation) (*coordinator.Request, error) {
 	var body client.QueryRequest
 	if err := incoming.decodeJSON(&body); err != nil {
 		return nil, err
+	}
+	if body.SQL == "" && body.Receipt != "" {
+		ctx, cancel := context.WithTimeout(incoming.Context(), catalogTimeout)
+		defer cancel()
+		receipt, err := node.GetReceipt(ctx, body.Receipt, incoming.user.Restriction)
+		if err != nil {
+			return nil, err
+		}
+		body.SQL = receipt.SQL
 	}
 	if body.SQL == "" {
 		return nil, errcode.New(errcode.InvalidInput, `the request has no "sql" field`)
