@@ -23,6 +23,14 @@ type Table struct {
 // TableList is the body of GET /v1/tables.
 type TableList struct {
 	Tables []Table `json:"tables"`
+	// Views is in the reply of a coordinator only.
+	Views []View `json:"views,omitempty"`
+}
+
+// View is the name and the result columns of a view.
+type View struct {
+	Name    string   `json:"name"`
+	Columns []Column `json:"columns"`
 }
 
 // RetractRequest is the body of POST /v1/tables/{table}/retractions. Exactly one field is set.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/server/auth"
 )
 
@@ -28,11 +29,32 @@ func (r *router) addCatalogEndpoint(pattern string, required auth.Role, serve fu
 	})
 }
 
+// listViews returns the views that restriction allows. A worker's reader has none.
+func listViews(ctx context.Context, reader tableReader, restriction auth.Restriction) (allowed []client.View, _ error) {
+	viewReader, hasViews := reader.(interface {
+		ListSQLViews(context.Context) ([]*schema.View, error)
+	})
+	if !hasViews {
+		return nil, nil
+	}
+	views, err := viewReader.ListSQLViews(ctx)
+	for _, view := range views {
+		if restriction.CheckTable(view.Describe()) == nil {
+			allowed = append(allowed, client.View{Name: view.Name, Columns: convertAll(view.Columns, convertColumn)})
+		}
+	}
+	return allowed, err
+}
+
 func addTableRoutes(r *router, reader tableReader, fetchTable func(ctx context.Context, name string) (*catalog.Table, error)) {
 	r.addCatalogEndpoint("GET /v1/tables", auth.Read, func(ctx context.Context, incoming *request) (any, error) {
 		tables, err := reader.ListTables(ctx)
+		if err != nil {
+			return nil, err
+		}
+		views, err := listViews(ctx, reader, incoming.user.Restriction)
 		tables = slices.DeleteFunc(slices.Clone(tables), func(table *catalog.Table) bool { return incoming.user.Restriction.CheckTable(table.Schema) != nil })
-		return client.TableList{Tables: convertAll(tables, convertTable)}, err
+		return client.TableList{Tables: convertAll(tables, convertTable), Views: views}, err
 	})
 	r.addCatalogEndpoint("GET /v1/tables/{table}", auth.Read, func(ctx context.Context, incoming *request) (any, error) {
 		table, err := fetchTable(ctx, incoming.PathValue("table"))
@@ -61,11 +83,13 @@ func convertTable(table *catalog.Table) client.Table {
 	converted := client.Table{ID: uint32(table.Schema.ID), Name: table.Schema.Name, RetentionSeconds: int64(table.Retention / time.Second)}
 	converted.Replicas = table.GetReplicaCount()
 	converted.RetainedSince, converted.Definition = convertOptionalTime(table.RetainedSince), table.Schema.ComputeClientDigest().String()
-	for _, column := range table.Schema.Columns {
-		converted.Columns = append(converted.Columns, client.Column{
-			Name: column.Name, Type: column.Type.String(), ID: uint16(column.ID), MaxLength: column.MaxLength, GeneratedAs: column.GeneratedAs,
-			Precision: column.Precision, Scale: column.Scale,
-		})
-	}
+	converted.Columns = convertAll(table.Schema.Columns, convertColumn)
 	return converted
+}
+
+func convertColumn(column schema.Column) client.Column {
+	return client.Column{
+		Name: column.Name, Type: column.Type.String(), ID: uint16(column.ID), MaxLength: column.MaxLength, GeneratedAs: column.GeneratedAs,
+		Precision: column.Precision, Scale: column.Scale,
+	}
 }

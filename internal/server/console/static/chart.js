@@ -1,6 +1,6 @@
 // Draws a result by time as bars on a time axis, on which an interval without a row is a gap.
 
-import { describeGaps, listIntervalIndexes } from "./intervals.js";
+import { countOuterIntervals, describeGaps, listIntervalIndexes } from "./intervals.js";
 import { createElement, formatCount, getElement } from "./view.js";
 
 export const MAX_BARS = 10000;
@@ -16,22 +16,27 @@ function createShape(tag, attributes, ...children) {
 }
 
 // renderTimeChart draws points of {time, label, series, text}, where time is in milliseconds and text is the
-// exact value or null. It returns false, and draws nothing, if they are too few or too many for a chart.
-export function renderTimeChart(allPoints, sql) {
+// exact value or null. The axis spans timeWindow, as countOuterIntervals takes it. It returns false, and draws nothing, if they are too few or too many for a chart.
+export function renderTimeChart(allPoints, { sql, timeWindow, caption }) {
   const points = allPoints.filter((point) => point.text !== null);
   const times = [...new Set(points.map((point) => point.time))].sort((a, b) => a - b);
   const series = [...new Set(points.map((point) => point.series))];
-  const isDrawable = times.length > 1 && points.length <= MAX_BARS && series.length <= MAX_SERIES;
-  getElement("time-chart").hidden = !isDrawable;
-  if (!isDrawable) {
+  getElement("time-chart").hidden = true;
+  if (times.length === 0 || points.length > MAX_BARS || series.length > MAX_SERIES) {
     return false;
   }
   const labels = new Map(points.map((point) => [point.time, point.label]));
   const findLabel = (time) => labels.get(time);
-  const { indexes, assumedLength } = listIntervalIndexes(times, times.map(findLabel), sql);
+  const { indexes, length, assumedLength } = listIntervalIndexes(times, times.map(findLabel), sql);
+  const [first, last] = [times[0], times.at(-1)].map((time) => ({ time, label: findLabel(time) }));
+  const [leadingCount, trailingCount] = countOuterIntervals(first, last, length, timeWindow);
+  if (times.length === 1 && (assumedLength || leadingCount + trailingCount === 0)) {
+    return false;
+  }
+  getElement("time-chart").hidden = false;
   const assumption = assumedLength ? `, assuming ${assumedLength} each` : "";
-  const slots = new Map(indexes.map((slot, index) => [times[index], slot]));
-  const slotCount = slots.get(times.at(-1)) + 1;
+  const slots = new Map(indexes.map((slot, index) => [times[index], leadingCount + slot]));
+  const slotCount = slots.get(last.time) + 1 + trailingCount;
 
   const getHeight = (point) => (Number.isFinite(Number(point.text)) ? Number(point.text) : 0);
   const [low, high] = [Math.min(0, ...points.map(getHeight)), Math.max(0, ...points.map(getHeight))];
@@ -57,14 +62,17 @@ export function renderTimeChart(allPoints, sql) {
   const bars = [...Map.groupBy(points, (point) => `${getColumn(point)} ${point.series}`).values()].flatMap(createBar);
   const barNote = `Each bar has ${formatCount(slotsPerBar)} intervals. It is solid up to the lowest value, and light up to the highest.`;
   const emptyCount = slotCount - times.length;
-  const gapDescription = describeGaps(sql, allPoints.some((point) => point.time > times[0] && point.time < times.at(-1) && !slots.has(point.time)));
+  const isOnAxis = ({ time }) => (leadingCount > 0 || time > first.time) && (trailingCount > 0 || time < last.time);
+  const gapDescription = describeGaps(sql, allPoints.some((point) => isOnAxis(point) && !slots.has(point.time)));
+  const [startLabel, endLabel] = [leadingCount ? timeWindow.start : first, trailingCount ? timeWindow.end : last].map(({ label }) => label);
   const maximumLabel = high < 1 ? String(Number(high.toPrecision(3))) : formatCount(high);
   const legend = series.length > 1 ? series.map((name, index) => createElement("span", `series${index}`, `■ ${name}`)) : [];
   getElement("time-chart").replaceChildren(
+    createElement("figcaption", "", caption),
     createElement("div", "axis", createElement("span", "", maximumLabel), ...legend),
     createShape("svg", { viewBox: `0 0 ${viewWidth} 100`, preserveAspectRatio: "none", role: "img" }, ...bars),
     createElement("div", "axis", ...[
-      findLabel(times[0]), emptyCount ? `${formatCount(emptyCount)} of ${formatCount(slotCount)} intervals ${gapDescription}${assumption}` : "", findLabel(times.at(-1)),
+      startLabel, emptyCount ? `${formatCount(emptyCount)} of ${formatCount(slotCount)} intervals ${gapDescription}${assumption}` : "", endLabel,
     ].map((text) => createElement("span", "", text))),
     ...(slotsPerBar > 1 ? [createElement("p", "note", barNote)] : []),
   );

@@ -28,7 +28,7 @@ async function refreshCluster() {
     renderStatusFailure(status.reason, isRunning);
   }
   if (list.value) {
-    renderTables(list.value.tables);
+    renderTables([...list.value.tables, ...(list.value.views ?? []).map((view) => ({ ...view, isView: true }))]);
   }
 }
 

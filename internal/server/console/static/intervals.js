@@ -34,13 +34,8 @@ function parseFirstBucket(sql) {
   return null;
 }
 
-// findBucketIndexes returns the indexes of times by the time bucket of the first column, or null unless it has one that all times fit.
-function findBucketIndexes(times, labels, sql) {
-  const bucket = parseFirstBucket(sql);
-  if (!bucket) {
-    return null;
-  }
-  const [count, unit] = bucket;
+// findBucketIndexes returns the indexes of times by a result of parseFirstBucket, or null unless all times fit it.
+function findBucketIndexes(times, labels, [count, unit]) {
   const localTimes = labels.map(parseLocalTime);
   const divideOffsets = (positions, length) => positions.map((position) => (position - positions[0]) / (count * length));
   const isValid = (indexes) => indexes.every(Number.isInteger) && new Set(indexes).size === indexes.length;
@@ -54,33 +49,57 @@ function findBucketIndexes(times, labels, sql) {
   return [...[times, localTimes, dayOffsets].map((positions) => divideOffsets(positions, UNIT_MS[unit])), divideOffsets(months, UNIT_MONTHS[unit])].find(isValid) ?? null;
 }
 
-// countUnits returns each time in the longest unit of which all are multiples, and a function that formats a number of those units.
+// countUnits returns each time in the longest unit of which all are multiples, and that unit as {months} or {milliseconds}.
 function countUnits(times, labels) {
   const localTimes = labels.map(parseLocalTime);
   const isAligned = (unit) => localTimes.every((time) => time % unit === 0);
   if (!isAligned(DAY_MS)) {
     const unit = CLOCK_UNITS.find((length) => isAligned(length) && times.every((time) => (time - times[0]) % length === 0)) ?? 1;
-    return [times.map((time) => (time - times[0]) / unit), (count) => formatLength(count * unit, UNIT_MS)];
+    return [times.map((time) => (time - times[0]) / unit), { milliseconds: unit }];
   }
   const hasMonths = localTimes.every((time) => time.getUTCDate() === 1);
-  return [localTimes.map((time) => (hasMonths ? countMonths(time) : time / DAY_MS)), (count) => (hasMonths ? formatLength(count, UNIT_MONTHS) : formatLength(count * DAY_MS, UNIT_MS))];
+  return [localTimes.map((time) => (hasMonths ? countMonths(time) : time / DAY_MS)), hasMonths ? { months: 1 } : { milliseconds: DAY_MS }];
 }
 
+const multiplyLength = ({ months, milliseconds }, count) => (months ? { months: count * months } : { milliseconds: count * milliseconds });
+
 // listIntervalIndexes returns the index of the interval of each of the ascending times, from 0 on.
-// assumedLength describes the intervals if sql does not name them.
+// length is {months} or {milliseconds}, and assumedLength describes it if sql does not name it.
 export function listIntervalIndexes(times, labels, sql) {
-  const indexes = findBucketIndexes(times, labels, sql);
+  const bucket = parseFirstBucket(sql);
+  const indexes = bucket && findBucketIndexes(times, labels, bucket);
   if (indexes) {
-    return { indexes };
+    const [count, unit] = bucket;
+    return { indexes, length: multiplyLength({ months: UNIT_MONTHS[unit], milliseconds: UNIT_MS[unit] }, count) };
   }
-  const [units, formatUnits] = countUnits(times, labels);
+  const [units, unitLength] = countUnits(times, labels);
   const distances = units.slice(1).map((unit, index) => unit - units[index]);
   // Intervals such as weeks show in that most rows have the shortest distance, and the others a multiple of it.
   const shortest = Math.min(...distances);
   const isRegular = distances.every((distance) => distance % shortest === 0) &&
     distances.filter((distance) => distance === shortest).length > Math.max(1, distances.length / 2);
-  const length = isRegular ? shortest : 1;
-  return { indexes: units.map((unit) => (unit - units[0]) / length), assumedLength: formatUnits(length) };
+  const unitCount = isRegular ? shortest : 1;
+  const length = multiplyLength(unitLength, unitCount);
+  const assumedLength = length.months ? formatLength(length.months, UNIT_MONTHS) : formatLength(length.milliseconds, UNIT_MS);
+  return { indexes: units.map((unit) => (unit - units[0]) / unitCount), length, assumedLength };
+}
+
+// measureDistance returns the signed, fractional number of intervals between two {time, label}. Days and months follow the local calendar.
+function measureDistance(from, to, { months, milliseconds }) {
+  const [localFrom, localTo] = [parseLocalTime(from.label), parseLocalTime(to.label)];
+  if (!months) {
+    return (milliseconds % DAY_MS === 0 ? localTo - localFrom : to.time - from.time) / milliseconds;
+  }
+  const getPosition = (time) => countMonths(time) + (time - Date.UTC(time.getUTCFullYear(), time.getUTCMonth())) / (31 * DAY_MS);
+  return (getPosition(localTo) - getPosition(localFrom)) / months;
+}
+
+// countOuterIntervals returns the numbers of intervals of timeWindow before first and after last. A bound is {time, label}, or
+// null if it is open. Both numbers are 0 if an interval lies outside timeWindow, since the column is then not the time that it bounds.
+export function countOuterIntervals(first, last, length, timeWindow) {
+  const leadingCount = timeWindow.start ? Math.ceil(measureDistance(timeWindow.start, first, length)) : 0;
+  const trailingCount = timeWindow.end ? Math.ceil(measureDistance(last, timeWindow.end, length)) - 1 : 0;
+  return leadingCount >= 0 && trailingCount >= 0 ? [leadingCount, trailingCount] : [0, 0];
 }
 
 // describeGaps returns the predicate of a sentence about the intervals without a bar. They are known to be empty only if sql cannot

@@ -10,6 +10,7 @@ const PAGE_ROWS = 1000;
 const TEXT_TYPES = ["text", "character varying"];
 const TEXT_AGGREGATES = ["mode", "min", "max", "percentile_disc", "median", "string_agg"];
 const TOKEN_PATTERN = /--.*|\/\*[^]*?\*\/|'[^']*'|(?:"[^"]*")+|[\p{L}\d_$]+|\S/gu;
+const CLOCK_PATTERN = /\b(?:now\s*\(|current_(?:date|timestamp)\b)/i;
 const NUMBER_TYPES = ["smallint", "integer", "bigint", "numeric", "real", "double precision"];
 
 // shown is the answer on the page: its columns, its rows as received and as displayed, and the first row of the current page.
@@ -83,10 +84,31 @@ function isQuantity(column) {
   return column.isNumber && column.name !== "mode" && !isTableColumn(column.name);
 }
 
-function renderAnswer({ columns, rows }, { sql, time_zone: timeZone }, isPartial = false) {
+// getTimeWindow returns the bounds of a time chart. A window such as "the last day" has no end in its statement, and ends with the answer.
+function getTimeWindow(answer, { sql, time_zone: timeZone, snapshot }) {
+  const { start, end } = answer.time_bounds ?? {};
+  const answerTime = answer.created_at ?? (snapshot ? null : new Date().toISOString());
+  const formatTime = newTimeFormatter(timeZone);
+  const parseBound = (text) => {
+    // A Date has only milliseconds, and a bound such as ts <= '18:00' ends a microsecond after that time.
+    const time = Date.parse(text) + (/\.\d{4}/.test(text) ? 1 : 0);
+    return Number.isNaN(time) ? null : { time, label: formatTime(new Date(time).toISOString().replace(".000Z", "Z")) };
+  };
+  return { start: parseBound(start), end: parseBound(end ?? (start && CLOCK_PATTERN.test(sql) ? answerTime : null)) };
+}
+
+// describeChart names the plotted column, and the other quantities, which the user can choose instead.
+function describeChart(valueIndex) {
+  const otherNames = shown.columns.filter((column, index) => index !== valueIndex && isQuantity(column)).map(({ name }) => name);
+  return (shown.columns[valueIndex]?.name ?? "") + (otherNames.length ? ` (not plotted: ${otherNames.join(", ")})` : "");
+}
+
+function renderAnswer(answer, request, isPartial = false) {
+  const { columns, rows } = answer;
+  const { sql, time_zone: timeZone } = request;
   shown = {
     columns: columns.map((column) => ({ ...column, isNumber: NUMBER_TYPES.includes(column.type) })),
-    rows, displayedRows: localizeRows(columns, rows, timeZone), firstRow: 0, isPartial, sql,
+    rows, displayedRows: localizeRows(columns, rows, timeZone), firstRow: 0, isPartial, sql, timeWindow: getTimeWindow(answer, request),
   };
   setOutdatedStatement(null);
   const choice = getElement("chart-column");
@@ -163,7 +185,8 @@ function renderPage() {
   const rows = displayedRows.slice(firstRow, firstRow + PAGE_ROWS);
   // Only the lengths of bars pass through floating point; the cells keep the exact text.
   const valueIndex = Number(getElement("chart-column").value);
-  const hasRowBars = !renderTimeChart(listTimePoints(valueIndex), shown.sql) && valueIndex >= 0 && displayedRows.length > 1;
+  const chartOptions = { sql: shown.sql, timeWindow: shown.timeWindow, caption: describeChart(valueIndex) };
+  const hasRowBars = !renderTimeChart(listTimePoints(valueIndex), chartOptions) && valueIndex >= 0 && displayedRows.length > 1;
   const barValues = hasRowBars ? displayedRows.map((row) => Number(row[valueIndex])) : undefined;
   renderTable(getElement("result-table"), columns, rows, barValues?.slice(firstRow, firstRow + PAGE_ROWS), barValues);
   getElement("result-table").parentElement.scrollTo(0, 0);

@@ -6,7 +6,7 @@ let shownTables = [];
 
 const quoteName = (name) => `"${name.replaceAll('"', '""')}"`;
 
-export const isTableColumn = (name) => shownTables.some((table) => table.columns.some((column) => column.name === name));
+export const isTableColumn = (name) => shownTables.some((table) => !table.isView && table.columns.some((column) => column.name === name));
 
 function suggestQuery(table) {
   if (!table) {
@@ -24,7 +24,7 @@ export function renderTables(tables) {
   const createEntry = (table, index) => {
     const columnList = createElement("table", "");
     renderTable(columnList, [{ name: "Column" }, { name: "Type" }], table.columns.map(({ name, type }) => [name, type]));
-    const entry = createElement("details", "", createElement("summary", "", table.name), columnList);
+    const entry = createElement("details", "", createElement("summary", "", table.name + (table.isView ? " (view)" : "")), columnList);
     entry.open = index === 0;
     return entry;
   };
@@ -33,4 +33,4 @@ export function renderTables(tables) {
   getElement("sql").placeholder = suggestQuery(tables[0]);
 }
 
-const getDefinition = ({ name, columns }) => [name, columns];
+const getDefinition = ({ name, columns, isView }) => [name, columns, isView];
