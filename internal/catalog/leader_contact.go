@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -23,13 +24,40 @@ type leaderContact struct {
 	position logposition.Position
 	// pendingSince is the start of the first heartbeat after the last reply, or zero.
 	pendingSince time.Time
+	// stored is the observation of the previous process, until this one has registered.
+	stored *logposition.Observation
+}
+
+// SetStoredObservation passes the last result of GetObservation in the previous process. Call it before Register.
+func (c *Client) SetStoredObservation(observation logposition.Observation) {
+	contact := &c.tracker.contact
+	contact.mu.Lock()
+	defer contact.mu.Unlock()
+	contact.stored = &observation
+}
+
+// GetObservation returns the highest position that the worker has seen since its last registration.
+func (c *Client) GetObservation() logposition.Observation {
+	contact := &c.tracker.contact
+	observation := logposition.Observation{Position: panics.CallLocked(&contact.mu, func() logposition.Position { return contact.position })}
+	_, peers := c.leader.GetAddressEpoch()
+	for _, peer := range peers {
+		observation.Addresses = append(observation.Addresses, peer.Address)
+	}
+	return observation
+}
+
+func (c *leaderContact) getStoredObservation() *logposition.Observation {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.stored
 }
 
 // clearHistory follows a registration, whose leader may have been rolled back.
 func (c *leaderContact) clearHistory() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.position, c.pendingSince = logposition.Position{}, time.Time{}
+	c.position, c.pendingSince, c.stored = logposition.Position{}, time.Time{}, nil
 }
 
 func (c *leaderContact) observeHeartbeat() {
@@ -75,6 +103,9 @@ func (c *leaderContact) checkSuccessor(announcement *CoordinatorAnnouncement, pe
 func (c *leaderContact) checkProbe(announcement *CoordinatorAnnouncement, peers []rpc.Peer) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.stored != nil && c.stored.IsLostIn(announcement.Departures) {
+		return errcode.New(errcode.SequenceGap, missingEntriesMessage)
+	}
 	if announcement.LeaderID == c.leaderID || c.position == (logposition.Position{}) {
 		return nil
 	}

@@ -57,6 +57,8 @@ type RegisterRequest struct {
 	// MaxRevision is the highest revision that the process has seen, and Generation the newest of the worker.
 	MaxRevision Revision `cbor:"4,keyasint,omitempty"`
 	Generation  uint64   `cbor:"5,keyasint,omitempty"`
+	// LastObservation is that of the previous process on the worker's directory. Only a first registration has one.
+	LastObservation *logposition.Observation `cbor:"6,keyasint,omitempty"`
 }
 
 // Incarnation identifies one process of one worker.

@@ -32,6 +32,18 @@ func (s *Service) getCoordinatorList() catalog.CoordinatorList {
 	}
 }
 
+// checkObservation refuses a worker that has seen a commit that these coordinators lack because they are an outdated copy.
+// After a recovery, which raises generation, the operator has accepted such a loss.
+func (s *Service) checkObservation(request *catalog.RegisterRequest, generation uint64) error {
+	observation := request.LastObservation
+	if observation == nil || observation.Position.Generation < generation || !observation.IsLostIn(s.node.ListDepartures()) {
+		return nil
+	}
+	return errcode.New(errcode.Conflict, "worker %q has seen commits of the coordinators %v that their moved directories lack; "+
+		"stop these coordinators, and move the current directories instead; to accept the loss of the later batches, "+
+		"delete the file \"position\" in the worker's data directory", request.Registration.Peer.Name, observation.Addresses)
+}
+
 // newAnnouncementStep returns a control step that sends the coordinators' addresses to each worker until it has answered.
 func (s *Service) newAnnouncementStep() func(context.Context) error {
 	delivered := map[snapshot.WorkerID]announcement{}

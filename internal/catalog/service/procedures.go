@@ -81,6 +81,9 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 		return nil, errcode.New(errcode.CatalogUnavailable, "worker %q has joined generation %d, but these coordinators are generation %d; "+
 			"correct its --join, or if they were restored from a cold copy, empty its data directory", name, request.Generation, status.Generation)
 	}
+	if err := s.checkObservation(request, status.Generation); err != nil {
+		return nil, err
+	}
 	if err := s.checkAddress(ctx, registration.Peer); err != nil {
 		return nil, err
 	}

@@ -133,6 +133,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	n.goroutines.GoLoop(n.ctx, func(ctx context.Context) { n.store.VerifyRecoveredCopies(ctx, session.ReportVerification) })
 	n.goroutines.Go(func() { n.rotateDaily(rand.New(rand.NewPCG(config.Seed, 1))) })
 	n.goroutines.Go(n.endIdlePastDayWriters)
+	n.goroutines.GoLoop(n.ctx, n.storePositions)
 	return n, nil
 }
 
@@ -146,6 +147,7 @@ func (n *Node) joinCluster(ctx context.Context) (*catalog.Session, error) {
 		return nil, err
 	}
 	trackCoordinators(config, clusterID)
+	loadPosition(config, clusterID)
 	registration := catalog.Registration{Peer: config.Self, HTTPURL: config.HTTPURL, Zone: config.Zone, ClusterID: clusterID}
 	if registration.WasEvicted, err = hasEvictionFile(config); err != nil {
 		return nil, err

@@ -1,7 +1,10 @@
 // Package logposition has the positions in the consensus log that coordinators report to workers.
 package logposition
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // Position identifies an entry of the coordinators' log.
 type Position struct {
@@ -20,4 +23,28 @@ type Departure struct {
 	Address string
 	// LogEnd is the end of the log with which the coordinator has started at its next address.
 	LogEnd Position
+}
+
+// Observation is a committed Position that a worker has seen, and the addresses that its coordinators had then.
+type Observation struct {
+	_         struct{} `cbor:",toarray"`
+	Position  Position
+	Addresses []string
+}
+
+// IsLostIn reports whether the coordinators with departures descend from copies that were made before Position was committed:
+// all have left Addresses, none with that entry, and a majority with a log. A member that starts on an empty directory
+// copies the log of the others, so it proves nothing. Neither does one that has remained, because the others copy its log.
+func (o Observation) IsLostIn(departures []Departure) bool {
+	outdatedCount := 0
+	for _, address := range o.Addresses {
+		index := slices.IndexFunc(departures, func(departure Departure) bool { return departure.Address == address })
+		if index < 0 || departures[index].LogEnd.Compare(o.Position) >= 0 {
+			return false
+		}
+		if departures[index].LogEnd.Index > 0 {
+			outdatedCount++
+		}
+	}
+	return outdatedCount > len(o.Addresses)/2
 }
