@@ -114,7 +114,7 @@ Such a copy has the workers' process IDs, and `set-addresses` cannot tell it fro
 | **The first rule, and the end of the log at the departure from an address that the worker knows** | Chosen. A process copies no log before it has recorded its address, so that position is in the original's history, and comparable with those in the worker's heartbeats. |
 
 The original commits at each election, and at least once a minute. From then on, no worker that has heard of it accepts the copy. What remains is a copy that has every entry that the worker has seen, beside an original that is silent for 5 s. That is a move, and the guide's steps are the same.
-A worker learns positions from heartbeats and from [each reply that acknowledges a commit](bugs/copy-took-workers-before-their-next-heartbeat.md). It keeps them in memory. Only one worker may know of the last commit, so the leader probes all before it announces a move, and one refusal holds back the others.
+A worker learns positions from heartbeats and from [each reply that acknowledges a commit](bugs/copy-took-workers-before-their-next-heartbeat.md). It [stores the last one](bugs/restarted-worker-followed-an-outdated-copy.md) every 5 s. Only one worker may know of the last commit, so the leader probes all before it announces a move, and one refusal holds back the others.
 
 ## A worker that misses the move of a majority
 

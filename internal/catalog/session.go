@@ -90,6 +90,7 @@ func (s *Session) registerWhenReachable(ctx context.Context) (*RegisterReply, er
 func (s *Session) register(ctx context.Context) (*RegisterReply, error) {
 	request := &RegisterRequest{RequestID: NewRequestID(), Registration: s.registration}
 	request.MaxRevision, request.Generation = s.reconciler.getLatestRevision(), s.client.leader.GetGeneration().Number
+	request.LastObservation = s.client.tracker.contact.getStoredObservation()
 	if previous := s.incarnation.Load(); previous != nil {
 		request.MaxRevision = max(request.MaxRevision, previous.Revision)
 	}

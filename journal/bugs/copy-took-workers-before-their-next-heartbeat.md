@@ -6,4 +6,4 @@
 - **Fix:** Each reply that acknowledges a commit carries the leader's applied position. That alone failed the command, but the two other workers still followed the copy, so the leader now probes all workers first, and one refusal holds back the others. The refusal has its own error code, for which the command advises moving the current directories, and names the loss.
 - **Test:** `TestSetAddressesRefusesACopyThatLacksTheLastAcknowledgedCommit`.
 - **Cost:** Four varints in each such reply, and one more acquisition of the node's mutex. The time was not measured. After a confirmed move, each announcement takes two calls, and a silent worker delays it by 1 s.
-- **Not covered:** Positions are in memory. A worker that restarts with the copy's addresses follows it (`TestRestartedWorkerRefusesACopyThatLacksAnAcknowledgedCommit`), and so do the others while no worker that has seen the commit answers the probe.
+- **Not covered:** A restarted worker, which has [its own fix](restarted-worker-followed-an-outdated-copy.md).

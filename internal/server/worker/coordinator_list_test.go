@@ -233,11 +233,48 @@ func TestSetAddressesRefusesACopyThatLacksTheLastAcknowledgedCommit(t *testing.T
 	})
 }
 
-// A worker keeps its position only in memory.
 func TestRestartedWorkerRefusesACopyThatLacksAnAcknowledgedCommit(t *testing.T) {
 	runForkedCluster(t, 1, func(c *forkedCluster) {
 		copied := c.startOutdatedCopy()
 		c.stopWorker()
+		for range 2 {
+			_, err := c.startWorker(copied.address)
+			require.ErrorContains(c.t, err, "that their moved directories lack")
+			c.network.Crash("w0")
+		}
+
+		c.stopMachine(copied)
+		copied.fs, copied.state = c.current.fs.Clone(), c.current.state.Clone()
+		c.current = copied
+		c.startMachine(c.current)
+		c.restartWorker(c.current.address)
+		c.checkCommits()
+	})
+}
+
+// killWorker leaves the worker's disk as a power loss does.
+func (c *forkedCluster) killWorker() {
+	disk := c.workerDisk.CloneDurable()
+	c.stopWorker()
+	c.workerDisk = disk
+}
+
+func TestKilledWorkerRefusesAnOutdatedCopyUntilItsPositionIsDeleted(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		copied := c.startOutdatedCopy()
+		time.Sleep(10 * time.Second)
+		c.killWorker()
+		_, err := c.startWorker(copied.address)
+		require.ErrorContains(c.t, err, `delete the file "position"`)
+		require.NoError(c.t, c.workerDisk.Remove("data/position"))
+		c.restartWorker(copied.address)
+	})
+}
+
+func TestKilledWorkerRefusesACopyThatLacksOnlyItsLastSeconds(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		copied := c.startOutdatedCopy()
+		c.killWorker()
 		var err error
 		if c.worker, _ = c.startWorker(copied.address); c.worker != nil {
 			_, err = copied.service.GetTable(c.t.Context(), c.acknowledged[0])

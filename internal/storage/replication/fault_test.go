@@ -211,10 +211,10 @@ func TestSurplusCopyIsDeletedWhenAWorkerReturns(t *testing.T) {
 		c.appendLabels(0, 0, 20)
 		c.CrashWorker(0)
 		c.waitUntilRepaired()
-		require.NotZero(t, c.Disks[2].GetUsedBytes())
+		require.NotZero(t, c.countCopyBytes(2))
 		c.StartWorker(0)
 		c.waitUntilRepaired()
-		require.Zero(t, c.Disks[2].GetUsedBytes())
+		require.Zero(t, c.countCopyBytes(2))
 		c.requireTwoCopies(20)
 	})
 }
@@ -321,4 +321,10 @@ func (l *load) stop() int {
 	l.isStopped.Store(true)
 	l.clients.Wait()
 	return int(l.nextLabel.Load())
+}
+
+// countCopyBytes returns the bytes on a worker's disk without its position file, which a worker without copies has too.
+func (c *cluster) countCopyBytes(workerIndex int) int {
+	disk := c.Disks[workerIndex]
+	return disk.GetUsedBytes() - disk.GetFileSize("data/"+positionFileName)
 }

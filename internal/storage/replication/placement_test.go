@@ -67,7 +67,7 @@ func TestRepairWithoutProgressMovesToAnotherTarget(t *testing.T) {
 				defer injectFault(c)()
 				c.CrashWorker(0)
 				c.waitUntilRepaired()
-				require.NotZero(t, c.Disks[3].GetUsedBytes())
+				require.NotZero(t, c.countCopyBytes(3))
 				c.requireTwoCopies(10)
 			})
 		})

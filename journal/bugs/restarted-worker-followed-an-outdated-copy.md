@@ -1,0 +1,8 @@
+# A restarted worker followed an outdated copy of its coordinators
+
+- **Found by:** a model tester, on real processes.
+- **How it showed:** The coordinators' directories were copied while they ran, and the copies were started on other machines. After a restart of the workers with the new `--join`, 9 of 28 acknowledged batches remained, without an error.
+- **Cause:** A worker kept the last position that it had seen in the coordinators' log only in memory.
+- **Fix:** It stores the position and the coordinators' addresses every 5 s and when it stops, and sends them with its first registration. The leader refuses if all those addresses were left, none with that entry, and a majority with an earlier log. The rule of running workers, "some member left with the entry", would refuse a worker that was down while each member was replaced on an empty directory. A write before each acknowledgement was rejected: it doubles the fsyncs of a batch, and makes a heartbeat wait for the disk. So a copy from the last 5 s before a crash of the workers is still accepted (`TestKilledWorkerRefusesACopyThatLacksOnlyItsLastSeconds` expects that failure).
+- **Test:** `TestRestartedWorkerRefusesACopyThatLacksAnAcknowledgedCommit`, `TestKilledWorkerRefusesAnOutdatedCopyUntilItsPositionIsDeleted`, `TestObservationIsLostOnlyInAMajorityOfOutdatedLogs`.
+- **Cost:** A file of about 100 bytes, and two fsyncs every 5 s during ingest, or every minute in an idle cluster.
