@@ -21,7 +21,7 @@ var reducedLimits = map[choice.Point][]int{
 // memoryPoints are the choices that a node's memory can decide. A snapshot must give the same rows in the same order whatever they are.
 var memoryPoints = []choice.Point{
 	choice.SeparateModes, choice.SeparateSearches, choice.MergeOuterGroups, choice.PlanExpansion, choice.TooManyGroups, choice.HashAllKeys, choice.LargeGroups,
-	choice.OuterSlices, choice.ExchangeLeaders, choice.PageRows, choice.LargeGroupRecords, choice.NodeBytes, choice.ChunkBytes, choice.HistogramBytes,
+	choice.OuterSlices, choice.ExchangeLeaders, choice.SingleGroups, choice.PageRows, choice.LargeGroupRecords, choice.NodeBytes, choice.ChunkBytes, choice.HistogramBytes,
 }
 
 // omitMemoryPoints returns a copy of values without memoryPoints.

@@ -32,6 +32,8 @@ type textEvaluation struct {
 	// isDecidingPrefix is the result of expression.MaybeNewPrefixTest.
 	isDecidingPrefix func(string) bool
 	hasFailed        bool
+	// evaluatedCount is the number of evaluations since the last charge.
+	evaluatedCount int
 	// leaves are the conditions of the filter on the column. They have tests and sets of matching codes at the same indexes.
 	leaves []*plan.Predicate
 	tests  []func(value.Value) bool
@@ -54,6 +56,10 @@ func (d *Day) hasManyTexts(source *dayfile.Source) bool {
 func (d *Day) leavesManyRecords(ctx context.Context, source *dayfile.Source) bool {
 	// The totals bound the number of records. The conditions that they lack, or whose columns are not derived yet, count as true.
 	filter := d.resolvePredicate(ctx, d.task.Filter)
+	// Each segment evaluates a text at most once, however many records have it.
+	if filter.BoundValues(source).Count()*int64(len(d.RowSpans)) < int64(source.DistinctCount) {
+		return false
+	}
 	for index := range d.Projections {
 		totals := &d.Projections[index]
 		countColumn, recordCount := totals.FindColumn(dayfile.CountKind, 0), int64(0)
@@ -91,6 +97,9 @@ func listLeaves(leaves []*plan.Predicate, predicate *plan.Predicate, column plan
 func (d *Day) deriveTexts(ctx context.Context, derived *Derivation, column *plan.DerivedColumn, program *expression.Program) (isDerived bool) {
 	e := &textEvaluation{Derivation: derived, column: column, program: program, maxRunCount: maxEvaluations >> d.task.SizeShift, hasRuns: true}
 	e.leaves, e.isDecidingPrefix = listLeaves(nil, d.task.Filter, column.Column), expression.MaybeNewPrefixTest(column.Expression)
+	if e.isDecidingPrefix == nil {
+		d.chargeEvaluations(ctx, derived.Source.DistinctCount)
+	}
 	wordCount := bitpack.CountSetWords(derived.Source.DistinctCount)
 	setBytes := int64(8 * wordCount * len(e.leaves))
 	if !d.task.CacheMemory.MaybeGrow(setBytes) {
@@ -99,7 +108,7 @@ func (d *Day) deriveTexts(ctx context.Context, derived *Derivation, column *plan
 	for _, leaf := range e.leaves {
 		e.tests, e.sets = append(e.tests, newValueTest(leaf)), append(e.sets, make(bitpack.Set, wordCount))
 	}
-	isDerived = e.evaluateDictionary(ctx, d.OpenDictionary(derived.Source.ID))
+	isDerived = e.evaluateDictionary(ctx, d)
 	if isDerived && !e.hasRuns {
 		derived.leafMatches = map[*plan.Predicate]bitpack.Set{}
 		for index, leaf := range e.leaves {
@@ -111,7 +120,8 @@ func (d *Day) deriveTexts(ctx context.Context, derived *Derivation, column *plan
 	return isDerived && d.task.CacheMemory.MaybeGrow(e.runByteCount)
 }
 
-func (e *textEvaluation) evaluateDictionary(ctx context.Context, dictionary *dayfile.Dictionary) (isComplete bool) {
+func (e *textEvaluation) evaluateDictionary(ctx context.Context, day *Day) (isComplete bool) {
+	dictionary := day.OpenDictionary(e.Source.ID)
 	for _, chunk := range dictionary.Chunks {
 		stream := segment.TextStream{Column: chunk.Column, Ranges: []bitpack.Range{{Max: uint32(chunk.Column.DistinctCount - 1)}}, FinishRange: func(bitpack.Range) {}}
 		if e.isDecidingPrefix != nil {
@@ -123,6 +133,10 @@ func (e *textEvaluation) evaluateDictionary(ctx context.Context, dictionary *day
 		}
 		if !stream.ScanBlocks(func(block segment.TextBlock) bool {
 			Yield(ctx)
+			if e.isDecidingPrefix != nil { // It is not known in advance how many texts their prefixes decide.
+				day.chargeEvaluations(ctx, e.evaluatedCount)
+				e.evaluatedCount = 0
+			}
 			block.FirstCode += chunk.FirstCode
 			return e.evaluateTexts(&block, 0, len(block.Ends)-1)
 		}) {
@@ -152,6 +166,7 @@ func (e *textEvaluation) evaluateTexts(block *segment.TextBlock, first, last int
 
 // evaluateText makes the result for text that of the codes from code on, up to those of the next call.
 func (e *textEvaluation) evaluateText(text []byte, code int) (canContinue bool) {
+	e.evaluatedCount++
 	e.row[0] = expression.Datum{Text: viewText(text), Valid: true}
 	result, err := e.program.Evaluate(e.row[:])
 	if e.hasFailed = e.hasFailed || err != nil; !e.hasFailed && result != e.result {

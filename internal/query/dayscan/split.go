@@ -1,6 +1,7 @@
 package dayscan
 
 import (
+	"context"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/logbucket"
@@ -98,7 +99,14 @@ func EstimateScanBytes(scans ...Scan) (byteCount float64) {
 // ChooseScans returns the result of find for c, or for an equivalent if that has fewer bytes. A window that cuts only a file's late
 // records would need a projection with a time column, which can be a hundred times larger than one without. The equivalent reads
 // the outlying rows instead: either alone, or, if maySubtract is set, to subtract those outside the window from the whole file.
-func (c *Cover) ChooseScans(maySubtract bool, find func(*Cover) (_ []Scan, isCovered bool)) SignedScans {
+// It calls ChargeScans for its result.
+func (c *Cover) ChooseScans(ctx context.Context, maySubtract bool, find func(*Cover) (_ []Scan, isCovered bool)) SignedScans {
+	chosen := c.findCheapestEquivalent(maySubtract, find)
+	c.day.ChargeScans(ctx, slices.Concat(chosen.Added, chosen.Subtracted)...)
+	return chosen
+}
+
+func (c *Cover) findCheapestEquivalent(maySubtract bool, find func(*Cover) (_ []Scan, isCovered bool)) SignedScans {
 	direct, isCovered := find(c)
 	if !isCovered {
 		segment.RaiseReadError(ErrUnused)

@@ -20,6 +20,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -43,11 +44,15 @@ type Task struct {
 	CacheMemory *memory.Reservation
 	// SizeShift divides the sizes at which a strategy changes by 2^SizeShift. It cannot change an answer.
 	SizeShift uint
+	// IgnoresSegmentCost lets the small tables of tests use their day files under a selective filter.
+	IgnoresSegmentCost bool
 	// Observer may be nil.
 	Observer Observer
 
 	// memos maps a *plan.Predicate to its *expressionMemo. Divide creates it.
 	memos *sync.Map
+	// costLimit may be nil. Divide sets it.
+	costLimit *costLimit
 }
 
 // Observer learns how the day files are used. Its methods may be called concurrently.
@@ -64,6 +69,8 @@ type Segments interface {
 	OpenRows(ctx context.Context, rows Rows) (scan.Input, error)
 	// CountRecords returns the number of records in ranges.
 	CountRecords(ctx context.Context, ranges []snapshot.BatchRange) (uint64, error)
+	// EstimateRows returns the sum of rowfilter.EstimateRows for the segments of ranges.
+	EstimateRows(ctx context.Context, ranges []snapshot.BatchRange, conjuncts []plan.Predicate) (rowfilter.RowEstimate, error)
 }
 
 // Rows is the records of Ranges that match Filter.
@@ -101,6 +108,7 @@ func Divide[P any](ctx context.Context, task *Task, newPart func(*Day) (*P, Rema
 	defer segment.RecoverReadError(&err)
 	task.memos = new(sync.Map)
 	days, rest := listDays(task)
+	task.costLimit = maybeNewCostLimit(task, days)
 	parts, remainders, isUsed := make([]*P, len(days)), make([]Remainder, len(days)), make([]bool, len(days))
 	task.ForEach(ctx, len(days), func(index int) {
 		day := days[index]

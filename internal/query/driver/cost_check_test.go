@@ -4,6 +4,7 @@ package driver
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -28,7 +29,7 @@ var (
 	firstCostQuery   = flag.Int("first-cost-query", 0, "index of the first of those queries")
 	costSeed         = flag.Uint64("cost-seed", 0, "seed of its data and queries; an odd one has flat keys")
 	costRecordCount  = flag.Int("cost-records", 500_000, "size of its small table; the large ones have 8 times as many records")
-	costQueryText    = flag.String("cost-query", "", "a query on the table t that replaces the generated ones")
+	costQueryTexts   = flag.String("cost-query", "", "queries on the table t, separated by semicolons, that replace the generated ones and have their rounds listed")
 	costSkippedNames = flag.String("cost-skip", "^$", "regular expression for the names of the comparisons to omit")
 	costQueryTimeout = flag.Duration("cost-timeout", 20*time.Second, "timeout of each run of a query")
 )
@@ -45,6 +46,18 @@ type queryCost struct {
 	cpuSeconds, diskBytes, sentBytes float64
 	reply                            *Reply
 	err                              error
+}
+
+func (c queryCost) describeRounds() string {
+	if c.err != nil {
+		return fmt.Sprintf("%.3g CPU seconds: %v", c.cpuSeconds, c.err)
+	}
+	var methods []string
+	for _, round := range c.reply.Rounds {
+		methods = append(methods, round.Method)
+	}
+	return fmt.Sprintf("%.3g CPU seconds, %.3g disk bytes, %.3g sent bytes, %d rounds: %s",
+		c.cpuSeconds, c.diskBytes, c.sentBytes, c.reply.RoundCount, strings.Join(slices.Compact(methods), ", "))
 }
 
 // costComparison requires that measured costs at most maxRatio times as much as baseline, and fails only if baseline does.
@@ -98,7 +111,8 @@ func (c *costComparison) listExcesses(measured, baseline queryCost) (excesses []
 	if baseline.err != nil || errcode.Get(measured.err) == errcode.TooLarge && !c.hasEqualRows {
 		return nil
 	}
-	if measured.err != nil {
+	// The CPU time until a timeout is a lower bound.
+	if measured.err != nil && !errors.Is(measured.err, context.DeadlineExceeded) {
 		return []string{fmt.Sprintf("fails after %.3g CPU seconds, against an answer in %.3g: %v", measured.cpuSeconds, baseline.cpuSeconds, measured.err)}
 	}
 	compare := func(unit string, measuredCost, baselineCost, minCost float64) {
@@ -173,6 +187,9 @@ func drawCostQuery(random *rand.Rand, generator logGenerator) string {
 	return regexp.MustCompile(` FROM t\b`).ReplaceAllLiteralString(text, " FROM (SELECT * FROM t WHERE "+condition+") t")
 }
 
+// sizeConditionPattern finds a condition that selects other records in a table with a sizeOffset.
+var sizeConditionPattern = regexp.MustCompile(`size [<>=%*]`)
+
 // TestCostsAreProportionate is a benchmark. It lists each generated query that costs far more on one table than on a similar one.
 func TestCostsAreProportionate(t *testing.T) {
 	if *costQueryCount == 0 {
@@ -185,17 +202,23 @@ func TestCostsAreProportionate(t *testing.T) {
 	for index := *firstCostQuery; index < *firstCostQuery+*costQueryCount; index++ {
 		random := rand.New(rand.NewPCG(*costSeed, uint64(index)))
 		text, workerMemory := drawCostQuery(random, generator), []memory.Size{32 << 20, 128 << 20}[random.IntN(2)]
-		if *costQueryText != "" {
-			text = *costQueryText
+		if texts := strings.Split(*costQueryTexts, ";"); *costQueryTexts != "" {
+			text = texts[index%len(texts)]
 		}
 		costs := map[costVariant]queryCost{}
 		for _, comparison := range comparisons {
+			if comparison.baseline.table.sizeOffset != 0 && sizeConditionPattern.MatchString(text) {
+				continue
+			}
 			for _, variant := range []costVariant{comparison.baseline, comparison.measured} {
 				if _, isMeasured := costs[variant]; !isMeasured {
 					costs[variant] = variant.measureCost(t, text, workerMemory)
 				}
 			}
 			measured, baseline := costs[comparison.measured], costs[comparison.baseline]
+			if *costQueryTexts != "" {
+				fmt.Printf("query %d, %s, %s:\n  %s\n  %s\n", index, workerMemory.Describe(), comparison.name, measured.describeRounds(), baseline.describeRounds())
+			}
 			if excesses := comparison.listExcesses(measured, baseline); len(excesses) > 0 {
 				t.Fail()
 				fmt.Printf("query %d, %s, %s: %s: %s\n", index, workerMemory.Describe(), comparison.name, strings.Join(excesses, ", "), text)

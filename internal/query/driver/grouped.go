@@ -47,7 +47,8 @@ func (e *execution) newGroupedCluster(ctx context.Context, scope operation.Scope
 	// A task that cannot keep its records partitioned by group would partition them again for each column.
 	const partitionRowBytes, maxGroupBytes = 4, 32 << 20
 	taskRows, receiverCount := matchedCount*float64(e.whole.largestTask)/float64(e.whole.recordCount), e.whole.taskCount
-	if taskRows*partitionRowBytes > float64(memory.GetReservation(ctx).GetMaxBytes())/2 {
+	keepsPartitions := taskRows*partitionRowBytes <= float64(memory.GetReservation(ctx).GetMaxBytes())/2
+	if !keepsPartitions {
 		c.maxColumnCount, receiverCount = 1, max(1, receiverCount/e.directory.GetWidth())
 	}
 	// Each request repeats the scope. A node can be the leaf of every column, the relay of every verifier, a column head and a verifier.
@@ -59,6 +60,10 @@ func (e *execution) newGroupedCluster(ctx context.Context, scope operation.Scope
 	c.sizes = grouped.Sizes{
 		TaskCount: e.whole.taskCount, Parallelism: e.service.config.Parallelism, KeyBytes: e.estimateKeyBytes(scope.Column),
 		MaxGroupBytes: min(e.getNodeBytes(ctx), maxGroupBytes), MaxRoundBytes: e.getNodeBytes(ctx) * float64(receiverCount),
+	}
+	if !keepsPartitions {
+		const reportsPerRequest = 4
+		c.sizes.MaxStepBytes = min(getRequestBudgetBytes(ctx), c.sizes.MaxRoundBytes/float64(c.whole.taskCount)/reportsPerRequest)
 	}
 	if c.whole.taskCount >= pilotStride*minPilotTasks {
 		c.pilot = samplePilotTasks(c.whole, e.request.View.Result)
@@ -154,7 +159,7 @@ func (e *execution) findGroupPercentiles(ctx context.Context, list *groupList, g
 func (e *execution) findGroupModes(ctx context.Context, list *groupList, groups []grouped.Group, index int) error {
 	query, mode := e.request.Query, e.request.Query.Aggregates[index]
 	scope := operation.Scope{Filter: list.filter, GroupBy: query.GroupBy, RankedKeys: []plan.GroupKey{{Column: mode.Column}}}
-	leaders, err := e.findLeaders(ctx, scope, newModeSearch(mode, groups))
+	leaders, err := e.findLeaders(ctx, scope, newModeSearch(mode, groups), nil)
 	for group, totals := range leaders {
 		if len(totals) > 0 {
 			list.rows[group][len(query.GroupBy)+index] = totals[0].Key.AppendCells(nil)[0]
@@ -167,15 +172,42 @@ func newModeSearch(mode plan.Aggregate, groups []grouped.Group) grouped.LeaderQu
 	return grouped.LeaderQuery{Ranking: keyed.Ranking{K: 1, PrefersLargestKey: mode.Descending}, SkipsNullKey: true, Groups: groups}
 }
 
-// findLeaders returns the leading scope.RankedKeys in each of search.Groups, best first.
-func (e *execution) findLeaders(ctx context.Context, scope operation.Scope, search grouped.LeaderQuery) ([][]keyed.KeyTotal, error) {
+// findLeaders returns the leading scope.RankedKeys in each of search.Groups, best first. tiedGroups is the result of listTiedGroups, or nil.
+func (e *execution) findLeaders(ctx context.Context, scope operation.Scope, search grouped.LeaderQuery, tiedGroups []int) ([][]keyed.KeyTotal, error) {
+	tiedLeaders := make([][]keyed.KeyTotal, len(search.Groups))
+	searched, err := e.searchSingleGroups(ctx, scope, &search, tiedGroups, tiedLeaders)
+	if err != nil {
+		return nil, err
+	}
+	search.Groups = slices.Clone(search.Groups)
+	for _, group := range searched {
+		search.Groups[group].Count = 0 // A search skips such a group.
+	}
+	leaders, err := e.searchAllLeaders(ctx, scope, search)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range searched {
+		leaders[group] = tiedLeaders[group]
+	}
+	return leaders, nil
+}
+
+// searchAllLeaders is findLeaders with a search for all groups. Those that it cannot prune get a search of their own, or else the keyed exchange.
+func (e *execution) searchAllLeaders(ctx context.Context, scope operation.Scope, search grouped.LeaderQuery) ([][]keyed.KeyTotal, error) {
 	cluster := e.newGroupedCluster(ctx, scope, search.Groups)
 	search.Sizes, search.IsWeighted, search.HashBytes = cluster.sizes, scope.Weight.ID != 0, scope.GetGroupedColumns().CountHashBytes()
 	leaders, unresolved, err := grouped.FindLeaders(ctx, cluster, search)
 	if needsFallback(err, choice.ExchangeLeaders) {
 		// The search needs memory for a whole segment and a whole group. The exchange can divide both.
-		leaders, unresolved, err = make([][]keyed.KeyTotal, len(search.Groups)), listIndexes(len(search.Groups)), nil
+		leaders, err = make([][]keyed.KeyTotal, len(search.Groups)), nil
+		unresolved = slices.DeleteFunc(listIndexes(len(search.Groups)), func(group int) bool { return search.Groups[group].Count == 0 })
 	}
+	if err != nil {
+		return nil, err
+	}
+	searched, err := e.searchSingleGroups(ctx, scope, &search, unresolved, leaders)
+	unresolved = slices.DeleteFunc(unresolved, func(group int) bool { return slices.Contains(searched, group) })
 	if err != nil || len(unresolved) == 0 {
 		return leaders, err
 	}

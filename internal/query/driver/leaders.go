@@ -57,13 +57,23 @@ func (e *execution) computePartitionLeaderRows(ctx context.Context) (rows [][]va
 			scope.RankedKeys = append(scope.RankedKeys, key)
 		}
 	}
-	partitions, err := e.computeMergeable(ctx, query.Filter, scope.GroupBy, []plan.Aggregate{{Function: plan.Count}})
+	totals := []plan.Aggregate{{Function: plan.Count}}
+	// Day files have no sums of a computed column.
+	hasSums := scope.Weight.ID != 0 && scope.Weight.ID.IsTableColumn() && allowsSingleGroupSearch(&scope, newRanking(query.TopK))
+	if hasSums {
+		totals = append(totals, plan.Aggregate{Function: plan.Sum, Column: scope.Weight})
+	}
+	partitions, err := e.computeMergeable(ctx, query.Filter, scope.GroupBy, totals)
 	if err != nil {
 		return nil, err
 	}
 	slices.SortFunc(partitions, compareRows)
 	groups := listGroups(partitions, indexRows(partitions, len(scope.GroupBy)), len(scope.GroupBy))
-	leaders, err := e.findLeaders(ctx, scope, grouped.LeaderQuery{Ranking: newRanking(query.TopK), Groups: groups})
+	var tiedGroups []int
+	if hasSums {
+		tiedGroups = listTiedGroups(partitions, len(scope.GroupBy)+1)
+	}
+	leaders, err := e.findLeaders(ctx, scope, grouped.LeaderQuery{Ranking: newRanking(query.TopK), Groups: groups}, tiedGroups)
 	for partition, totals := range leaders {
 		for _, total := range totals {
 			row := total.Key.AppendCells(make([]value.Value, 0, len(query.GroupBy)+1))

@@ -69,7 +69,7 @@ type KeyReader interface {
 	HashCodes(codes []uint32, hashes []uint64)
 	// IsHashingCheaper reports whether hashing all codes of the group costs less than matching hashCount hashes.
 	IsHashingCheaper(group, hashCount int, isShort bool) bool
-	// MatchHashes returns at least the codes with any of hashes, and that of NULL. It may be called once, and the set is valid until the visit ends.
+	// MatchHashes returns at least the codes with any of hashes, and that of NULL. The set is valid until the next call, or the end of the visit.
 	MatchHashes(hashes HashList) bitpack.Set
 }
 

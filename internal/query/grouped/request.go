@@ -49,6 +49,8 @@ type Request struct {
 	HashBytes    int           `cbor:"8,keyasint,omitempty"`
 	// IsCompressed states that the reports are in the form of wire.CompressQuickly.
 	IsCompressed bool `cbor:"13,keyasint,omitempty"`
+	// Step is zero unless the request has all subrequests of its round. It cannot change a report.
+	Step Step `cbor:"20,keyasint,omitzero"`
 }
 
 // subrequest is the part of a Request that concerns one group. The Kind of the request determines the encoding of its body.

@@ -27,6 +27,8 @@ type Sizes struct {
 	KeyBytes float64
 	// MaxGroupBytes limits the sections of one subrequest, which meet on one verifier, and MaxRoundBytes those of all subrequests.
 	MaxGroupBytes, MaxRoundBytes float64
+	// MaxStepBytes limits the Step of a request. It is 0 if a task's work follows the groups of a round.
+	MaxStepBytes float64
 }
 
 // Round is a list of subrequests, with its description for the user.
@@ -39,6 +41,7 @@ type Round struct {
 
 	shared      Request
 	subrequests []subrequest
+	step        Step
 }
 
 // CountSubrequests returns the number of subrequests.
@@ -58,6 +61,9 @@ func (r *Round) Divide(count int) (requests []Request) {
 			request := r.shared
 			request.FirstIndex, request.Subrequests = start, encodeSubrequests(r.subrequests[start:end])
 			request.IsUndivided = end-start == len(r.subrequests)
+			if request.IsUndivided {
+				request.Step = r.step
+			}
 			requests, start = append(requests, request), end
 		}
 	}
@@ -67,28 +73,31 @@ func (r *Round) Divide(count int) (requests []Request) {
 // runSubrequests returns the finalized section for each subrequest. It takes more than one round only if they exceed the nodes' memory.
 func runSubrequests(ctx context.Context, cluster Cluster, sizes Sizes, method string, shared Request, subrequests []subrequest) (sections [][]byte, _ error) {
 	const maxFailureCount, divisor = 3, 4
-	for maxBytes, failureCount := sizes.MaxRoundBytes, 0; len(subrequests) > 0; {
-		round, count := &Round{Method: method, shared: shared}, 0
-		for ; count < len(subrequests) && (count == 0 || round.TaskBytes+subrequests[count].taskBytes <= maxBytes); count++ {
-			round.TaskBytes, round.MergedBytes = round.TaskBytes+subrequests[count].taskBytes, round.MergedBytes+subrequests[count].mergedBytes
+	planRounds := func(maxBytes float64) []*Round {
+		rounds := divideStep(method, shared, subrequests[len(sections):], maxBytes)
+		if shared.IsForLeaders() && sizes.MaxStepBytes > 0 {
+			linkRounds(rounds, sizes.MaxStepBytes)
 		}
-		round.subrequests = subrequests[:count]
+		return rounds
+	}
+	for rounds, failureCount := planRounds(sizes.MaxRoundBytes), 0; len(rounds) > 0; {
+		round := rounds[0]
 		results, err := round.run(ctx, cluster, sizes.Parallelism)
-		if errcode.Get(err) == errcode.TooLarge && count > 1 && failureCount < maxFailureCount {
-			maxBytes, failureCount = round.TaskBytes/divisor, failureCount+1
+		if errcode.Get(err) == errcode.TooLarge && len(round.subrequests) > 1 && failureCount < maxFailureCount {
+			rounds, failureCount = planRounds(round.TaskBytes/divisor), failureCount+1
 			continue
 		}
 		if err != nil {
 			return nil, err
 		}
-		sections, subrequests = append(sections, results...), subrequests[count:]
+		sections, rounds = append(sections, results...), rounds[1:]
 	}
 	return sections, nil
 }
 
 func (r *Round) run(ctx context.Context, cluster Cluster, parallelism int) ([][]byte, error) {
 	whole := r.Divide(1)[0]
-	r.SubrequestBytes = len(whole.Subrequests)
+	r.SubrequestBytes += len(whole.Subrequests)
 	reports, err := cluster.RunRound(ctx, r)
 	if err != nil {
 		return nil, err

@@ -58,7 +58,7 @@ func (e *Exchange) Run(ctx context.Context, cluster Cluster, consume func(output
 			width = HashLimit - start
 		}
 		slice := Slice{Start: start, End: start + width, ColumnCount: 1, HasSeries: hasSeries}
-		request := Request{Slice: slice, Reduction: e.Reduction, SkipsMerges: skipsMerges}
+		request := Request{Slice: slice, Reduction: e.Reduction, SkipsMerges: skipsMerges, IsNarrowedRepeatedly: failureCount >= maxFailureCount-1}
 		result, err := e.runSlice(ctx, cluster, request, bytesPerHash*float64(width))
 		if err == nil {
 			err = e.reserveOutputs(ctx, outputMemory, int64(result.countOutputBytes()))

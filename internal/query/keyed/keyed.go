@@ -24,6 +24,8 @@ type Request struct {
 	SkipsMerges bool `cbor:"4,keyasint,omitempty"`
 	// IsEstimate asks for no entries, but only for an estimate of the size of all of them.
 	IsEstimate bool `cbor:"5,keyasint,omitempty"`
+	// IsNarrowedRepeatedly states that few divisions of the slice remain, so a task that lacks memory should try its most frugal method.
+	IsNarrowedRepeatedly bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Slice is the groups whose hash lies in [Start, End), divided among ColumnCount columns.

@@ -7,13 +7,16 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/defects"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -49,7 +52,7 @@ func (s scanner) openDayTask(ctx context.Context, ranges []snapshot.BatchRange) 
 			task := &dayTask{executor: e, scope: scope, releaseFiles: release}
 			task.Task = dayscan.Task{
 				Ranges: slices.Clone(ranges), Files: files, Filter: scope.Filter, Derived: scope.Derived, Segments: task,
-				Hasher: e.Hasher, Parallelism: e.Parallelism, SizeShift: e.SizeShift, Observer: e.DayObserver,
+				Hasher: e.Hasher, Parallelism: e.Parallelism, SizeShift: e.SizeShift, Observer: e.DayObserver, IgnoresSegmentCost: e.IgnoresSegmentCost,
 				CacheMemory: memory.GetReservation(ctx).NewSibling("the query's tables between rounds"),
 			}
 			return task
@@ -86,6 +89,30 @@ func (t *dayTask) CountRecords(ctx context.Context, ranges []snapshot.BatchRange
 	}
 	defer lease.Release()
 	return lease.CountRecords(), nil
+}
+
+// EstimateRows implements dayscan.Segments.
+func (t *dayTask) EstimateRows(ctx context.Context, ranges []snapshot.BatchRange, conjuncts []plan.Predicate) (total rowfilter.RowEstimate, _ error) {
+	lease, err := t.executor.Store.Acquire(ctx, ranges)
+	if err != nil {
+		return total, err
+	}
+	defer lease.Release()
+	visible, err := rowfilter.HideLostColumns(ctx, lease.Slices, t.scope.listAllColumns())
+	if err != nil {
+		return total, err
+	}
+	estimates := make([]rowfilter.RowEstimate, len(visible))
+	err = cpu.ForEach(ctx, len(visible), t.Parallelism, func(index int) (err error) {
+		defer segment.RecoverReadError(&err)
+		estimates[index] = rowfilter.EstimateRows(ctx, visible[index], conjuncts)
+		return nil
+	})
+	for _, estimate := range estimates {
+		total.ScannedCount += estimate.ScannedCount
+		total.MatchedCount += estimate.MatchedCount
+	}
+	return total, err
 }
 
 func (t *dayTask) release() {

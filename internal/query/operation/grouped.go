@@ -82,8 +82,13 @@ func (o *groupedOperator) RunTask(ctx context.Context, session *collective.Sessi
 	if err != nil {
 		return nil, 0, err
 	}
-	report, err := o.Report(ctx, groups.source.WithContext(ctx), groups.lease.CountRecords(), seed)
-	return report, groups.lease.CountRecords(), err
+	source, recordCount := groups.source.WithContext(ctx), groups.lease.CountRecords()
+	if reports, isRead := o.maybeReadStepReports(ctx, session, ranges, source); isRead {
+		report, err := o.JoinParts(reports, recordCount)
+		return report, recordCount, err
+	}
+	report, err := o.Report(ctx, source, recordCount, seed)
+	return report, recordCount, err
 }
 
 // EncodeKeyed returns the operation for one column of one slice of a keyed exchange.
@@ -117,7 +122,7 @@ func (o *keyedOperator) Merge(partials [][]byte) ([]byte, error) {
 }
 
 func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
-	// The driver divides a slice that exceeds the memory. Its parts must not be left to the segments.
+	// The driver divides a slice that exceeds the memory. Its parts are left to the segments only once that has not helped.
 	var refusal error
 	onDays := dayRound[*dayaggregate.Groups]{
 		start: func(task *dayscan.Task, _ *Scope) (*dayaggregate.Groups, uint64, error) {
@@ -128,7 +133,7 @@ func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session
 			operator := *o
 			operator.SkipsMerges = o.SkipsMerges || o.Slice.HasSeries
 			report, err := operator.reportGroups(ctx, groups)
-			if code := errcode.Get(err); code == errcode.TooLarge || code == errcode.Overloaded {
+			if code := errcode.Get(err); (code == errcode.TooLarge || code == errcode.Overloaded) && !o.IsNarrowedRepeatedly {
 				refusal, err = err, nil
 			}
 			return report, err

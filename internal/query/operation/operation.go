@@ -92,8 +92,9 @@ type Executor struct {
 	Spiller     *scan.Spiller
 	Hasher      keyhash.Hasher
 	Parallelism int
-	// SizeShift is that of dayscan.Task.
-	SizeShift uint
+	// SizeShift and IgnoresSegmentCost are those of dayscan.Task.
+	SizeShift          uint
+	IgnoresSegmentCost bool
 
 	scopes scopeCache
 }

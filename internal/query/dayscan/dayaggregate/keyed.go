@@ -84,6 +84,9 @@ func (g *Groups) ReadColumn(ctx context.Context, slice keyed.Slice, column int) 
 // encodeParts returns the entries of each part in each column of slice.
 func (g *Groups) encodeParts(ctx context.Context, slice keyed.Slice) (columns [][]keyed.Entries, err error) {
 	defer segment.RecoverReadError(&err)
+	if g.areSegmentsCheaper(ctx, slice) {
+		return nil, dayscan.ErrUnused
+	}
 	columns = make([][]keyed.Entries, len(g.parts))
 	forEachPart(ctx, g.task, g.parts, func(index int) {
 		columns[index] = g.encodePart(ctx, g.parts[index], slice)
@@ -94,6 +97,35 @@ func (g *Groups) encodeParts(ctx context.Context, slice keyed.Slice) (columns []
 		segment.RaiseReadError(g.entries.Memory.Grow(ctx, int64(byteCount)))
 	})
 	return columns, nil
+}
+
+// areSegmentsCheaper reports whether slices of this width would add up more cells than the parts have records. A part that
+// cannot select the cells of a slice computes all its groups for each, whereas the segments aggregate each record once.
+func (g *Groups) areSegmentsCheaper(ctx context.Context, slice keyed.Slice) bool {
+	sliceCount := float64(keyed.HashLimit) / float64(slice.End-slice.Start)
+	if sliceCount == 1 || g.task.IgnoresSegmentCost {
+		return false
+	}
+	cellCounts := make([]int, len(g.parts))
+	g.task.ForEach(ctx, len(g.parts), func(index int) {
+		if source := g.parts[index]; !source.canSelectSlices(&g.table) {
+			scans, _ := source.findScans(ctx, source.Cover)
+			for _, each := range scans {
+				cellCounts[index] += each.Pages.CountCells()
+			}
+		}
+	})
+	cellCount, recordCount := 0.0, 0.0
+	for index, source := range g.parts {
+		cellCount += float64(cellCounts[index])
+		recordCount += float64(source.Day.RecordCount)
+	}
+	return sliceCount*cellCount > recordCount
+}
+
+// canSelectSlices reports whether the codes of one key determine the hash of a group.
+func (p *part) canSelectSlices(table *keyed.Table) bool {
+	return len(table.HashKeys) == 1 && p.Keys[table.HashKeys[0]].Values == nil
 }
 
 // entryWriter encodes the groups of one part that are in one slice.
@@ -125,9 +157,9 @@ func (g *Groups) encodePart(ctx context.Context, source *part, slice keyed.Slice
 	return w.columns
 }
 
-// restrictToSlice leaves out the cells of other slices, if the codes of one key determine the hash.
+// restrictToSlice leaves out the cells of other slices, if the part can select those.
 func (w *entryWriter) restrictToSlice(source *part) *dayscan.Cover {
-	if len(w.table.HashKeys) != 1 || source.Keys[w.table.HashKeys[0]].Values != nil {
+	if !source.canSelectSlices(w.table) {
 		return source.Cover
 	}
 	keyIndex := w.table.HashKeys[0]

@@ -150,7 +150,7 @@ func (t *totals) convertToIndexes(groups []int64) {
 // computeTotals adds the cells of cover, which is p.Cover or a restriction of it to some groups. It calls use at least once, with the
 // totals of consecutive ranges of groups. The excluded rows of the groups outside the restriction leave negative counts, so scanRuns skips those groups.
 func (p *part) computeTotals(ctx context.Context, cover *dayscan.Cover, maxGroupCount int, use func(*totals)) {
-	scans := cover.ChooseScans(!slices.ContainsFunc(p.arguments, argument.isExtreme), func(each *dayscan.Cover) ([]dayscan.Scan, bool) {
+	scans := cover.ChooseScans(ctx, !slices.ContainsFunc(p.arguments, argument.isExtreme), func(each *dayscan.Cover) ([]dayscan.Scan, bool) {
 		return p.findScans(ctx, each)
 	})
 	t := &totals{part: p, byArgument: make([]argumentTotals, len(p.arguments)), maxGroupCount: maxGroupCount, memory: memory.NewAllowance(ctx)}

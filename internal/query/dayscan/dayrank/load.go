@@ -137,7 +137,7 @@ func newLoader(ctx context.Context, source *layer, slots []slot, scratch *memory
 // readPart adds the values of one part to the counters.
 func (l *loader) readPart(ctx context.Context, source *part) {
 	groups := l.listGroups(source)
-	scans := l.restrictCover(source, groups).ChooseScans(false, func(cover *dayscan.Cover) ([]dayscan.Scan, bool) {
+	scans := l.restrictCover(source, groups).ChooseScans(ctx, false, func(cover *dayscan.Cover) ([]dayscan.Scan, bool) {
 		return source.FindDisjointScans(ctx, cover, func(operand *dayscan.Cover) ([]dayscan.Scan, bool) {
 			return source.findValueScans(ctx, operand, func(target *dayfile.Projection) projection.Condition { return l.selectSlots(source, groups, target) })
 		})

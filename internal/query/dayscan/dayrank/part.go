@@ -81,7 +81,7 @@ func (p *part) planHistogram(ctx context.Context) bool {
 		return false
 	}
 	cover := p.Cover.Restrict(dayscan.NewRangeFilter(p.source, dayscan.RangeSet(nil).Invert(), false))
-	p.histogramScans = cover.ChooseScans(true, func(each *dayscan.Cover) ([]dayscan.Scan, bool) { return p.findHistogramScans(ctx, each, grids) })
+	p.histogramScans = cover.ChooseScans(ctx, true, func(each *dayscan.Cover) ([]dayscan.Scan, bool) { return p.findHistogramScans(ctx, each, grids) })
 	p.grid = grids[0]
 	for _, scan := range p.histogramScans.Added {
 		if !p.hasValues(scan.Projection) {

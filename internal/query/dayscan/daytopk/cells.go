@@ -130,6 +130,7 @@ func (d *day) scanRuns(ctx context.Context, scan dayscan.Scan, visit func([]keyT
 
 // scanRunsWhile is scanRuns until visit returns false.
 func (d *day) scanRunsWhile(ctx context.Context, scan dayscan.Scan, visit func([]keyTotal) bool) {
+	d.ChargeScans(ctx, scan)
 	needsMore := true
 	measure, _ := dayscan.NewMeasure(d.File, scan.Projection, d.weight)
 	keyColumn, hashColumn, groupColumn := scan.Projection.FindColumn(dayfile.CodeKind, d.key.ID), scan.Projection.FindColumn(dayfile.HashKind, d.key.ID), -1

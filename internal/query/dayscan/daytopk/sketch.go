@@ -74,6 +74,7 @@ func (b *cellBuffer) addHeavyCells(table *keyTable, codes weightbound.HeavyCodes
 // If the matching cells are too many to be buffered meanwhile, it reads their pages a second time. matched adds up their positive sums.
 func (d *day) scanHeavyTotals(ctx context.Context, tier int, cells dayscan.Scan, maxWeight uint64, visit func([]keyTotal)) (matched cellTotal, cellCount int) {
 	const maxBufferedCells, memoryDivisor, weightsPerMaxWeight = 1 << 21, 2, 16
+	d.ChargeScans(ctx, cells)
 	capacity := min(maxBufferedCells>>d.sizeShift, cells.Pages.CountCells(), int(memory.GetReservation(ctx).GetShareBytes()/memoryDivisor/bufferedCellBytes))
 	counterCount := weightbound.CountSketchCounters(2 * d.countMaxKeys(tier, cells))
 	defer scan.ReserveScratch(ctx, counterCount*weightbound.SketchCounterBytes+capacity*bufferedCellBytes)()

@@ -36,6 +36,7 @@ var (
 	LargeGroups       = newPoint("search the large groups separately")
 	OuterSlices       = newPoint("merge the outer groups in slices")
 	ExchangeLeaders   = newPoint("exchange all keys instead of a search for leaders")
+	SingleGroups      = newPoint("search for the leaders of single groups")
 )
 
 // The sizes that a test can reduce, through Limit.

@@ -115,6 +115,8 @@ func (r *partitionReader) MatchHashes(hashes grouped.HashList) bitpack.Set {
 	if r.tuples != nil {
 		codeLimit = r.tuples.GroupLimit
 	}
+	bufferpool.Put(r.matchedCodes)
+	r.matchedCodes = nil // matchHashes may raise an error.
 	r.matchedCodes = r.matchHashes(hashes, codeLimit)
 	return r.matchedCodes
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // countingSource adds the size of each read to readBytes.
@@ -69,6 +68,16 @@ func (e *meteredExtent) openFile(data []byte) (*pagefile.Reader, error) {
 		config.Owner = e.cache.NewOwner()
 	}
 	return pagefile.Open(config, nil)
+}
+
+// WriteScratchFile implements scan.ScratchStore. The reads of its files count too.
+func (e *meteredExtent) WriteScratchFile(encode func(*pagefile.Writer) error) (*pagefile.Reader, func(), error) {
+	data, err := pagefile.Encode(nil, encode)
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := e.openFile(data)
+	return file, func() {}, err
 }
 
 func (e *meteredExtent) openExtent(t *testing.T) *sealedExtent {
@@ -149,11 +158,7 @@ func TestDayFileReadsLittleMoreThanSegmentsForOneClient(t *testing.T) {
 	extent.buildDayFile(t)
 	for name, text := range queries {
 		t.Run(name, func(t *testing.T) {
-			var err error
-			if dayBytes := extent.measureReadBytes(t, config, text); dayBytes > maxRatio*segmentBytes[name] {
-				err = fmt.Errorf("the day file multiplies the reads: %d bytes, against %d on segments", dayBytes, segmentBytes[name])
-			}
-			knownbug.ExpectFailure(t, "multiplies the reads", err)
+			require.LessOrEqual(t, extent.measureReadBytes(t, config, text), maxRatio*segmentBytes[name])
 		})
 	}
 }
@@ -172,11 +177,7 @@ func TestGroupOfZerosDoesNotMultiplyTheCostOfARanking(t *testing.T) {
 	config := Config{SizeShift: 6}
 	separateBytes := extent.measureReadBytes(t, config, fmt.Sprintf(grouped, "extreme <> 304")) +
 		extent.measureReadBytes(t, config, "SELECT url, sum(size) FROM t WHERE extreme = 304 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3")
-	var err error
-	if readBytes := extent.measureReadBytes(t, config, fmt.Sprintf(grouped, "true")); readBytes > maxRatio*separateBytes {
-		err = fmt.Errorf("the group of zeros multiplies the reads: %d bytes, against %d for two queries with the same rows", readBytes, separateBytes)
-	}
-	knownbug.ExpectFailure(t, "multiplies the reads", err)
+	require.LessOrEqual(t, extent.measureReadBytes(t, config, fmt.Sprintf(grouped, "true")), maxRatio*separateBytes)
 }
 
 func TestModeOfFlatKeysPerGroupIsLinearInTheRecords(t *testing.T) {
@@ -187,14 +188,10 @@ func TestModeOfFlatKeysPerGroupIsLinearInTheRecords(t *testing.T) {
 			return newRequestRow(index, random.Int64N(1e9), 0, random.Int64N(100), 0)
 		})
 		extent.cache = pagecache.New(8 << 10) // It holds about one segment, so each pass over all reads them again.
-		return extent.measureReadBytes(t, Config{Memory: memory.NewBudget(256 << 10)}, "SELECT extreme, mode(object) FROM t GROUP BY 1")
+		return extent.measureReadBytes(t, Config{Memory: memory.NewBudget(256 << 10), Scratch: extent}, "SELECT extreme, mode(object) FROM t GROUP BY 1")
 	}
 	smallBytes, largeBytes := measureSegments(segmentCount), measureSegments(scale*segmentCount)
-	var err error
-	if largeBytes > 2*scale*smallBytes {
-		err = fmt.Errorf("the reads are superlinear: %d bytes, and %d for %d times the records", smallBytes, largeBytes, scale)
-	}
-	knownbug.ExpectFailure(t, "superlinear", err)
+	require.LessOrEqual(t, largeBytes, 2*scale*smallBytes)
 }
 
 func TestGroupingThatSegmentsAnswerIsNotRefusedWithADayFile(t *testing.T) {
@@ -206,6 +203,7 @@ func TestGroupingThatSegmentsAnswerIsNotRefusedWithADayFile(t *testing.T) {
 	config := Config{Memory: memory.NewBudget(768 << 10)}
 	extent.startWorker(t, config).checkQuery(t, text)
 	extent.buildDayFile(t)
-	_, err := extent.startWorker(t, config).runQuery(t, bindQuery(t, text), "")
-	knownbug.ExpectFailure(t, "of memory", err)
+	extent.startWorker(t, config).checkQuery(t, text)
+	config.IgnoresSegmentCost = true // Only the refusals of narrower slices then lead to the segments.
+	extent.startWorker(t, config).checkQuery(t, text)
 }
