@@ -11,6 +11,8 @@ type Allowance struct {
 	ctx          context.Context
 	reservation  *Reservation
 	coveredBytes int64
+	// addedBytes is the sum of the arguments of Add.
+	addedBytes int64
 }
 
 // NewAllowance returns an empty Allowance.
@@ -33,6 +35,11 @@ func (a *Allowance) Cover(totalBytes int64) error {
 
 // Release returns the allowance before its reservation is released.
 func (a *Allowance) Release() {
-	a.reservation.Shrink(a.coveredBytes)
-	a.coveredBytes = 0
+	if a.coveredBytes > 0 {
+		a.reservation.Shrink(a.coveredBytes)
+	}
+	a.coveredBytes, a.addedBytes = 0, 0
 }
+
+// GetBytes returns the size of the allowance.
+func (a *Allowance) GetBytes() int64 { return a.coveredBytes }

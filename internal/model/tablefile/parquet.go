@@ -15,6 +15,7 @@ import (
 // parquetWriter encodes the columns of one call in parallel.
 type parquetWriter struct {
 	*parquet.Writer
+	columns    []Column
 	converters []func(value.Key) parquet.Value
 	// bufferedBytes is the raw size of the row group that is still in memory.
 	bufferedBytes                     int
@@ -31,7 +32,7 @@ func (g orderedGroup) Fields() []parquet.Field { return g.fields }
 
 // NewParquetWriter returns a writer whose first row group has about firstRowGroupBytes before compression. A repeated column name gets a suffix.
 func NewParquetWriter(output io.Writer, columns []Column, firstRowGroupBytes int) Writer {
-	w, root := &parquetWriter{firstRowGroupBytes: firstRowGroupBytes}, orderedGroup{Group: parquet.Group{}}
+	w, root := &parquetWriter{columns: columns, firstRowGroupBytes: firstRowGroupBytes}, orderedGroup{Group: parquet.Group{}}
 	options := []parquet.WriterOption{parquet.Compression(&parquet.Zstd)}
 	for _, column := range columns {
 		name := column.Name
@@ -95,8 +96,8 @@ func (w *parquetWriter) EstimateMemory() int {
 func (w *parquetWriter) WriteRows(rows [][]value.Value) error {
 	startIndex := 0
 	for index, row := range rows {
-		for _, cell := range row {
-			w.bufferedBytes += len(cell.Key) + 1
+		for column, cell := range row {
+			w.bufferedBytes += len(cell.Key) + 1 + w.columns[column].Type.CountExpansionBytes(cell.Key)
 		}
 		if w.bufferedBytes < w.getRowGroupBytes() {
 			continue

@@ -77,8 +77,12 @@ func (t *Table) MergeEncoded(encoded []byte) error {
 			return err
 		}
 		states := t.GetStates(number)
+		previousBytes := t.CountExtremeBytes(states)
 		for index := range states {
 			states[index].MergeEncoded(reader, &t.aggregates[index])
+		}
+		if err := t.AddExtremeBytes(t.CountExtremeBytes(states) - previousBytes); err != nil {
+			return err
 		}
 		numbering[group] = uint32(number)
 	}

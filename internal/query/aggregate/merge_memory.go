@@ -64,5 +64,5 @@ func (t *Table) coverBytes(extraBytes int) error {
 		return nil
 	}
 	const indexBytesPerGroup = 32
-	return t.memory.cover(int64(t.memoryBytes + indexBytesPerGroup*t.CountGroups() + extraBytes))
+	return t.memory.cover(int64(t.GetMemoryBytes() + indexBytesPerGroup*t.CountGroups() + extraBytes))
 }

@@ -30,6 +30,9 @@ type Table struct {
 	keys        keyindex.Index
 	states      []State
 	memoryBytes int
+	// extremeBytes is the size of the texts in the states. It is 0 unless hasTextExtremes.
+	extremeBytes    int
+	hasTextExtremes bool
 	// collections has an element for each aggregate. That of a Collect replaces its states, which stay empty.
 	collections []collection
 	// nextGroup follows the group that was found last. Tables that are merged list their groups in about the same order.
@@ -43,11 +46,12 @@ type Table struct {
 func NewTable(groupBy []plan.GroupKey, aggregates []plan.Aggregate) *Table {
 	if len(groupBy) == 0 {
 		table := &Table{aggregates: aggregates, states: make([]State, len(aggregates)), collections: make([]collection, len(aggregates))}
+		table.hasTextExtremes = slices.ContainsFunc(aggregates, isTextExtreme)
 		table.keys.Add(nil)
 		return table
 	}
 	table := releasedTables.Get().(*Table)
-	table.groupBy, table.aggregates = groupBy, aggregates
+	table.groupBy, table.aggregates, table.hasTextExtremes = groupBy, aggregates, slices.ContainsFunc(aggregates, isTextExtreme)
 	table.collections = append(table.collections, make([]collection, max(0, len(aggregates)-len(table.collections)))...)[:len(aggregates)]
 	return table
 }
@@ -137,8 +141,12 @@ func (t *Table) Merge(other *Table) error {
 			return err
 		}
 		states, otherStates := t.GetStates(number), other.GetStates(group)
+		previousBytes := t.CountExtremeBytes(states)
 		for index := range states {
 			states[index].Merge(t.aggregates[index].Function, &otherStates[index])
+		}
+		if err := t.AddExtremeBytes(t.CountExtremeBytes(states) - previousBytes); err != nil {
+			return err
 		}
 		numbering[group] = uint32(number)
 	}
@@ -150,7 +158,7 @@ func (t *Table) Merge(other *Table) error {
 func (t *Table) CountGroups() int { return t.keys.CountKeys() }
 
 // GetMemoryBytes returns the size of the keys and states.
-func (t *Table) GetMemoryBytes() int { return t.memoryBytes }
+func (t *Table) GetMemoryBytes() int { return t.memoryBytes + t.extremeBytes }
 
 var errTooManyGroups = errcode.New(errcode.TooLarge, "GROUP BY produces more than %d groups: narrow the filter, "+
 	"or group by one column and use ORDER BY count(*) DESC or sum(column) DESC with LIMIT", plan.MaxResultRows)

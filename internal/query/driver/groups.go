@@ -186,16 +186,19 @@ type groupList struct {
 }
 
 // newGroupList fills in the keys and the mergeable aggregates, with which each row of counted starts.
-func newGroupList(query *plan.Query, filter *plan.Predicate, counted [][]value.Value) *groupList {
+func newGroupList(ctx context.Context, query *plan.Query, filter *plan.Predicate, counted [][]value.Value) (*groupList, error) {
 	keyCount, width := len(query.GroupBy), len(query.GroupBy)+len(query.Aggregates)
 	list := &groupList{filter: filter, rows: make([][]value.Value, len(counted)), getKeys: indexRowsLazily(counted, keyCount)}
-	cells := make([]value.Value, len(counted)*width)
+	cells, err := memory.MakeSlice[value.Value](ctx, len(counted)*width)
+	if err != nil {
+		return nil, err
+	}
 	for index, row := range counted {
 		list.rows[index] = cells[index*width:][:width:width]
 		copy(list.rows[index], row[:keyCount])
 		spreadMergeable(list.rows[index][keyCount:], row[keyCount:], query.Aggregates)
 	}
-	return list
+	return list, nil
 }
 
 func indexRowsLazily(rows [][]value.Value, keyCount int) func() *keyindex.Index {
@@ -269,7 +272,10 @@ func (e *execution) computeAggregates(ctx context.Context, filter *plan.Predicat
 		return counted, err
 	}
 	counted = postprocess.SortSourceRows(counted)
-	list := newGroupList(query, filter, counted)
+	list, err := newGroupList(ctx, query, filter, counted)
+	if err != nil {
+		return nil, err
+	}
 	running, ctx := panics.NewErrorGroupWithContext(ctx)
 	running.SetLimit(maxConcurrentSearches)
 	for index, search := range searches {
@@ -292,7 +298,7 @@ func (e *execution) searchGroups(ctx context.Context, list *groupList, groups []
 	case plan.Mode:
 		return e.findGroupModes(ctx, list, groups, indexes[0])
 	case plan.Percentile:
-		return e.findGroupPercentiles(ctx, list, groups, indexes)
+		return e.findPercentilesInChunks(ctx, list, groups, indexes)
 	}
 	return e.countDistinct(ctx, list, indexes[0])
 }

@@ -185,17 +185,18 @@ func (e *execution) exchangeLeaders(ctx context.Context, scope operation.Scope, 
 		Reduction: keyed.Reduction{Selection: &keyed.Selection{Ranking: search.Ranking, PartitionKeys: listIndexes(keyCount)}},
 	}
 	groups, leaders := indexRows(groupRows, keyCount), make([]keyed.Leaders, len(groupRows))
-	allowance, byteCount := memory.NewAllowance(ctx), int64(0)
+	allowance, byteCount, addedCounts := memory.NewAllowance(ctx), int64(0), make([]int, len(groupRows))
 	return leaders, e.exchangeRows(ctx, filter, exchange, func(rows [][]value.Value) error {
 		for _, row := range rows {
 			if group, found := groups.Find(aggregate.NewGroupKey(row[:keyCount])); found {
-				leaders[group].Add(&search.Ranking, newTotal(row[keyCount:], search.IsWeighted))
+				total := newTotal(row[keyCount:], search.IsWeighted)
+				leaders[group].Add(&search.Ranking, total)
+				// Without ties, a keyed.Leaders has at most 2*K totals.
+				if addedCounts[group]++; search.Ranking.K == 0 || search.Ranking.KeepsTies || addedCounts[group] <= 2*search.Ranking.K {
+					byteCount += int64(len(total.Key)) + memory.CountElementBytes[keyed.KeyTotal](2)
+				}
 			}
 		}
-		if search.Ranking.K > 0 && !search.Ranking.KeepsTies { // Only K leaders are kept of each group.
-			return nil
-		}
-		byteCount += EstimateResultBytes(rows)
 		return allowance.Cover(byteCount)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/keyed"
@@ -74,8 +75,15 @@ func (e *execution) computePartitionLeaderRows(ctx context.Context) (rows [][]va
 		tiedGroups = listTiedGroups(partitions, len(scope.GroupBy)+1)
 	}
 	leaders, err := e.findLeaders(ctx, scope, grouped.LeaderQuery{Ranking: newRanking(query.TopK), Groups: groups}, tiedGroups)
+	if err != nil {
+		return nil, err
+	}
+	allowance, rowBytes := memory.NewAllowance(ctx), memory.CountElementBytes[value.Value](len(query.GroupBy)+1)+memory.CountElementBytes[[]value.Value](2)
 	for partition, totals := range leaders {
 		for _, total := range totals {
+			if err := allowance.Add(rowBytes + int64(len(total.Key))); err != nil {
+				return nil, err
+			}
 			row := total.Key.AppendCells(make([]value.Value, 0, len(query.GroupBy)+1))
 			for position, index := range query.TopK.PartitionKeys {
 				row = slices.Insert(row, index, partitions[partition][position])
@@ -83,5 +91,5 @@ func (e *execution) computePartitionLeaderRows(ctx context.Context) (rows [][]va
 			rows = append(rows, append(row, e.newTotalCell(total.Sum, total.Valid)))
 		}
 	}
-	return rows, err
+	return rows, nil
 }

@@ -93,6 +93,11 @@ func findOIDCast(source, target value.Type) definition {
 	return cast
 }
 
+// checkExpansion fails before the text of an array of numerics is formatted, if that must exceed MaxTextBytes.
+func checkExpansion(keyType value.Type, key value.Key) error {
+	return checkTextSize(int64(keyType.CountExpansionBytes(key)))
+}
+
 func (s callSite) formatKey(keyType value.Type, key value.Key) string {
 	return keyType.FormatInZone(key, s.zone.GetLocation())
 }
@@ -100,7 +105,11 @@ func (s callSite) formatKey(keyType value.Type, key value.Key) string {
 func newOutputFunction(site callSite) implementation {
 	source := site.Operands[0].Type
 	return func(arguments []Datum) (Datum, error) {
-		return newText(site.formatKey(source, arguments[0].ToValue(source).Key)), nil
+		key := arguments[0].ToValue(source).Key
+		if err := checkExpansion(source, key); err != nil {
+			return Datum{}, err
+		}
+		return newText(site.formatKey(source, key)), nil
 	}
 }
 

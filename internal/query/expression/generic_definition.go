@@ -231,6 +231,9 @@ func newArrayAccessor(site callSite) implementation {
 
 func newArrayJoiner(site callSite) implementation {
 	return func(arguments []Datum) (Datum, error) {
+		if err := checkExpansion(site.Operands[0].Type, arguments[0].getKey()); err != nil {
+			return Datum{}, err
+		}
 		var texts []string
 		for _, element := range slices.DeleteFunc(arguments[0].getKey().ListElements(), func(element value.Value) bool { return !element.Valid }) {
 			texts = append(texts, site.formatKey(site.Operands[0].Type.GetElementType(), element.Key))

@@ -54,8 +54,9 @@ func (o *Operator) combineReports(reports [][]byte, pieceCount int, isFinal bool
 
 // combineShare returns the pieces for the subrequests with the offsets in [start, end).
 func (c *combination) combineShare(readers []reportReader, start, end int) ([][]byte, error) {
-	buffers := acquireWorkspace()
-	handler, err := buffers.getHandler(&c.Request)
+	buffers, covering := acquireWorkspace(), newBufferMemory(c.Context)
+	defer covering.release()
+	handler, err := buffers.getHandler(&c.Request, covering)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +73,9 @@ func (c *combination) combineShare(readers []reportReader, start, end int) ([][]
 			return nil, err
 		}
 		*body = *wire.NewReader(c.subrequests[offset].body)
-		combine(combined, body, sections)
+		if combine(combined, body, sections); covering.err != nil {
+			return nil, covering.err
+		}
 		if slices.ContainsFunc(sections, func(section wire.Reader) bool { return section.Finish() != nil }) {
 			return nil, fmt.Errorf("section for subrequest %d: %w", c.FirstIndex+offset, wire.ErrMalformed)
 		}

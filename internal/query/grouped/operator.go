@@ -36,10 +36,14 @@ func (o *Operator) ReportParts(ctx context.Context, source Source, seed uint64) 
 	if err != nil {
 		return nil, err
 	}
-	reports := make([][]byte, source.CountParts())
+	reports, finished := make([][]byte, source.CountParts()), reportMemory{ctx: ctx}
+	defer finished.release()
 	err = source.ScanParts(o.IsUndivided || len(o.CommonSubrequest) > 0, func(index int, part Part) (err error) {
 		reports[index], err = o.reportPart(ctx, part, subrequests, o.Seed^seed+uint64(index)<<32)
-		return err
+		if err != nil {
+			return err
+		}
+		return finished.addReports(reports[index])
 	})
 	if err != nil {
 		return nil, err
@@ -52,6 +56,11 @@ func (o *Operator) ReportParts(ctx context.Context, source Source, seed uint64) 
 func (o *Operator) JoinParts(reports [][]byte, recordCount uint64) (_ []byte, err error) {
 	isFinal := recordCount > 0 && recordCount == o.WholeRecordCount
 	if len(reports) != 1 || isFinal {
+		inputs := reportMemory{ctx: o.Context}
+		defer inputs.release()
+		if err := inputs.addReports(reports...); err != nil {
+			return nil, err
+		}
 		if reports, err = o.combineReports(reports, 1, isFinal); err != nil {
 			return nil, err
 		}
@@ -60,8 +69,9 @@ func (o *Operator) JoinParts(reports [][]byte, recordCount uint64) (_ []byte, er
 }
 
 func (o *Operator) reportPart(ctx context.Context, part Part, subrequests []subrequest, seed uint64) ([]byte, error) {
-	buffers := acquireWorkspace()
-	handler, err := buffers.getHandler(&o.Request)
+	buffers, covering := acquireWorkspace(), newBufferMemory(ctx)
+	defer covering.release()
+	handler, err := buffers.getHandler(&o.Request, covering)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/narrowing"
@@ -18,6 +19,17 @@ type PercentileQuery struct {
 	Groups      []Group
 	Seed        uint64
 	Sizes
+}
+
+// EstimatePercentileBytes returns the driver's memory for each group of a search for percentileCount percentiles of column. keyBytes is Sizes.KeyBytes.
+func EstimatePercentileBytes(column plan.Column, percentileCount int, keyBytes float64) int64 {
+	// Each target has an answer, a rank in its subrequest and an outcome in its section, and a text is also the two bounds of a bracket.
+	const otherBytes, textCopyCount = 64, 3
+	targetBytes := memory.CountElementBytes[target[int64]](1) + otherBytes
+	if column.Type == value.Text {
+		targetBytes = memory.CountElementBytes[target[string]](1) + otherBytes + textCopyCount*int64(keyBytes)
+	}
+	return memory.CountElementBytes[subrequest](1) + int64(percentileCount)*targetBytes
 }
 
 // FindPercentiles returns the value of percentile p in group g at index g*len(query.Percentiles)+p.
@@ -63,6 +75,11 @@ func (s *percentileSearch[V]) newRequest(kind Kind, targetCount int) Request {
 }
 
 func (s *percentileSearch[V]) run(ctx context.Context, cluster Cluster, kind Kind) ([]value.Value, error) {
+	allowance := memory.NewAllowance(ctx)
+	defer allowance.Release()
+	if err := allowance.Add(int64(len(s.Groups)) * EstimatePercentileBytes(s.Percentiles[0].Column, len(s.Percentiles), s.KeyBytes)); err != nil {
+		return nil, err
+	}
 	answers, open := make([]value.Value, len(s.Groups)*len(s.Percentiles)), s.listTargets()
 	if err := s.maybeRunPilot(ctx, cluster, kind, open); err != nil {
 		return nil, err
@@ -92,7 +109,8 @@ func (s *percentileSearch[V]) run(ctx context.Context, cluster Cluster, kind Kin
 }
 
 // listTargets returns the targets in the order of their groups and ranks.
-func (s *percentileSearch[V]) listTargets() (targets []target[V]) {
+func (s *percentileSearch[V]) listTargets() []target[V] {
+	targets := make([]target[V], 0, len(s.Groups)*len(s.Percentiles))
 	for groupIndex, group := range s.Groups {
 		start := len(targets)
 		for index := 0; index < len(s.Percentiles) && group.Count > 0; index++ {

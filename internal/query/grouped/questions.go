@@ -178,7 +178,8 @@ func (o *Operator) ScanTotals(ctx context.Context, source Source, visit func(ind
 	if err != nil {
 		return err
 	}
-	handler := verifyHandler{Request: &o.Request}
+	handler := verifyHandler{Request: &o.Request, memory: newBufferMemory(ctx)}
+	defer handler.memory.release()
 	for _, report := range reports {
 		for reader := newReportReader(report); reader.section != nil; reader.advance() {
 			handler.addSections([]wire.Reader{*wire.NewReader(reader.section)})
@@ -187,5 +188,5 @@ func (o *Operator) ScanTotals(ctx context.Context, source Source, visit func(ind
 			}
 		}
 	}
-	return nil
+	return handler.memory.err
 }

@@ -1,6 +1,7 @@
 package grouped
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 
@@ -82,6 +83,12 @@ type partScan struct {
 	seed    uint64
 	report  *reportWriter
 	section wire.Writer
+	memory  *bufferMemory
+}
+
+// coverOutput reports whether the memory allows the section and the report.
+func (s *partScan) coverOutput() bool {
+	return s.memory.coverOutput(len(s.section.Buffer) + len(s.report.Buffer))
 }
 
 // batchCodeCount is the number of codes from which a batch of sections reads the dictionary. Its buffers stay in the first cache level.
@@ -95,16 +102,18 @@ func (s *partScan) runBatches(addSection func(position int) (codeCount int), wri
 		if codeCount >= batchCodeCount {
 			writeSections()
 		}
-		if err := maybeYield(s.ctx, position, codeCount); err != nil {
+		if err := cmp.Or(s.memory.err, maybeYield(s.ctx, position, codeCount)); err != nil {
 			return err
 		}
 	}
 	writeSections()
-	return nil
+	return s.memory.err
 }
 
 // finishSection moves s.section to the report.
 func (s *partScan) finishSection(subrequestIndex int) {
-	s.report.putSection(subrequestIndex, s.section.Buffer)
+	if s.coverOutput() {
+		s.report.putSection(subrequestIndex, s.section.Buffer)
+	}
 	s.section.Buffer = s.section.Buffer[:0]
 }

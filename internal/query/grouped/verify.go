@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
@@ -19,7 +20,10 @@ type verifyHandler struct {
 	key, previousKey aggregate.GroupKey
 	keys             keyindex.Index
 	totals           []keyed.KeyTotal
+	mergedKeyBytes   int64
 	scan             verifyScan
+	memory           *bufferMemory
+	leaderMemory     *memory.Allowance
 }
 
 const flagAllKeys = 1
@@ -50,10 +54,21 @@ func (h *verifyHandler) putTotal(output *wire.Writer, total *keyed.KeyTotal) {
 	}
 }
 
-// addSections sets h.totals to the sum of sections. Their keys are valid until the next call.
+// addEncodedTotal reads what putTotal has written after the key.
+func addEncodedTotal(total *keyed.KeyTotal, reader *wire.Reader) {
+	switch header := reader.ReadUint(); header {
+	case headerNull:
+	case headerLarge:
+		total.Sum, total.Valid = total.Sum.Add(value.Int128{High: reader.ReadInt(), Low: uint64(reader.ReadInt())}), true
+	default:
+		total.Sum, total.Valid = total.Sum.Add(value.Int128{Low: header - headerLarge}), true
+	}
+}
+
+// addSections sets h.totals to the sum of sections. Their keys are valid until the next call. It stops early if h.memory refuses them.
 func (h *verifyHandler) addSections(sections []wire.Reader) {
 	h.keys.Reset(0)
-	h.totals = h.totals[:0]
+	h.totals, h.mergedKeyBytes = h.totals[:0], 0
 	for index := range sections {
 		reader := &sections[index]
 		reader.ReadUint()
@@ -61,21 +76,24 @@ func (h *verifyHandler) addSections(sections []wire.Reader) {
 			h.key = appendFrontCoded(h.key[:0], reader, h.key)
 			number, isNew := h.keys.Add(h.key)
 			if isNew {
+				if h.mergedKeyBytes += int64(len(h.key)); !h.memory.coverKeys(h.countMergedBytes()) {
+					h.totals = h.totals[:0]
+					return
+				}
 				h.totals = append(h.totals, keyed.KeyTotal{})
 			}
-			total := &h.totals[number]
-			switch header := reader.ReadUint(); header {
-			case headerNull:
-			case headerLarge:
-				total.Sum, total.Valid = total.Sum.Add(value.Int128{High: reader.ReadInt(), Low: uint64(reader.ReadInt())}), true
-			default:
-				total.Sum, total.Valid = total.Sum.Add(value.Int128{Low: header - headerLarge}), true
-			}
+			addEncodedTotal(&h.totals[number], reader)
 		}
 	}
 	for number := range h.totals {
 		h.totals[number].Key = h.keys.GetKey(number)
 	}
+}
+
+// countMergedBytes returns the memory of the keys and totals so far, and of a keyed.Leaders of them.
+func (h *verifyHandler) countMergedBytes() int64 {
+	const indexBytesPerKey = 32
+	return h.mergedKeyBytes + int64(len(h.totals))*indexBytesPerKey + memory.CountElementBytes[keyed.KeyTotal](2*len(h.totals))
 }
 
 func (h *verifyHandler) putSection(output *wire.Writer, totals []keyed.KeyTotal) {
@@ -99,13 +117,22 @@ func (h *verifyHandler) finalizeSections(output *wire.Writer, _ *wire.Reader, se
 	h.putSection(output, leaders.ListTotals(&h.Ranking))
 }
 
-// decodeLeaders reads a finalized section.
-func (h *verifyHandler) decodeLeaders(section []byte) ([]keyed.KeyTotal, error) {
-	readers := []wire.Reader{*wire.NewReader(section)}
-	h.addSections(readers)
-	leaders := slices.Clone(h.totals)
-	for index := range leaders {
-		leaders[index].Key = slices.Clone(leaders[index].Key)
+// decodeLeaders reads a finalized section, whose keys are distinct, and adds the memory of its result to h.leaderMemory.
+func (h *verifyHandler) decodeLeaders(section []byte) (leaders []keyed.KeyTotal, err error) {
+	allowance := h.leaderMemory
+	reader := wire.NewReader(section)
+	reader.ReadUint()
+	var key aggregate.GroupKey
+	for reader.HasMore() {
+		key = appendFrontCoded(key[:0], reader, key)
+		if err := allowance.Add(int64(len(key))); err != nil {
+			return nil, err
+		}
+		if leaders, err = memory.GrowSlice(allowance, leaders, 1); err != nil {
+			return nil, err
+		}
+		leaders = append(leaders, keyed.KeyTotal{Key: slices.Clone(key)})
+		addEncodedTotal(&leaders[len(leaders)-1], reader)
 	}
-	return leaders, readers[0].Finish()
+	return leaders, reader.Finish()
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
@@ -24,11 +25,14 @@ type verifyScan struct {
 	hashes       []uint64
 
 	// pending are the sections whose totals wait for the keys of their codes.
-	pending []pendingTotals
-	codes   []uint32
-	totals  []keyed.KeyTotal
-	keys    []byte
+	pending  []pendingTotals
+	codes    []uint32
+	totals   []keyed.KeyTotal
+	keys     []byte
+	keySpans []keySpan
 }
+
+type keySpan struct{ start, end int }
 
 type verifyQuestion struct {
 	format hashFormat
@@ -167,17 +171,37 @@ func (s *verifyScan) addTotal(codes, weightCodes []uint32, start, end int) {
 	s.codes, s.totals = append(s.codes, codes[start]), append(s.totals, total)
 }
 
+// maxDecodedKeyCount bounds the keys that are decoded at once. One group can have far more candidates than a batch has codes.
+const maxDecodedKeyCount = 2 * batchCodeCount
+
 func (s *verifyScan) writeSections() {
-	s.keys = s.keys[:0]
-	s.part.ScanKeys(s.codes, func(index int, key aggregate.GroupKey) {
-		s.keys = append(s.keys, key...)
-		s.totals[index].Key = s.keys[len(s.keys)-len(key):]
-	})
-	start := 0
+	next, decodedEnd := 0, 0
 	for _, pending := range s.pending {
-		s.handler.putSection(&s.section, s.totals[start:pending.endTotal])
+		for s.handler.startSection(&s.section); next < pending.endTotal && s.coverOutput(); next++ {
+			if next == decodedEnd {
+				decodedEnd = min(next+maxDecodedKeyCount, len(s.codes))
+				s.decodeKeys(s.codes[next:decodedEnd], s.totals[next:decodedEnd])
+			}
+			s.handler.putTotal(&s.section, &s.totals[next])
+			s.totals[next].Key = nil
+		}
 		s.finishSection(pending.subrequestIndex)
-		start = pending.endTotal
 	}
 	s.pending, s.codes, s.totals = s.pending[:0], s.codes[:0], s.totals[:0]
+}
+
+// decodeKeys sets the keys of totals, which are valid until the next call. It leaves some unset if s.memory refuses them.
+func (s *verifyScan) decodeKeys(codes []uint32, totals []keyed.KeyTotal) {
+	s.keys, s.keySpans = s.keys[:0], resize(s.keySpans, len(codes))
+	totalBytes := memory.CountElementBytes[keyed.KeyTotal](len(s.totals))
+	s.part.ScanKeys(codes, func(index int, key aggregate.GroupKey) {
+		if s.memory.coverKeys(totalBytes + int64(len(s.keys)+len(key))) {
+			s.keySpans[index] = keySpan{len(s.keys), len(s.keys) + len(key)}
+			s.keys = append(s.keys, key...)
+		}
+	})
+	// A key that pointed into s.keys before its last growth would keep the earlier array alive.
+	for index := 0; index < len(totals) && s.memory.err == nil; index++ {
+		totals[index].Key = s.keys[s.keySpans[index].start:s.keySpans[index].end]
+	}
 }

@@ -37,11 +37,17 @@ func acquireWorkspace() *workspace { return workspaces.Get().(*workspace) }
 
 // release is for a workspace whose last use has succeeded, because a failure may leave sections pending.
 func (w *workspace) release() {
-	w.scan.ctx, w.scan.part = nil, nil
-	workspaces.Put(w)
+	const maxRecycledBytes = 16 << 20 // No reservation covers the pool.
+	isLarge := w.scan.memory != nil && w.scan.memory.allowance.GetBytes() > maxRecycledBytes
+	w.scan.ctx, w.scan.part, w.scan.memory, w.verifier.memory = nil, nil, nil, nil
+	if !isLarge {
+		workspaces.Put(w)
+	}
 }
 
-func (w *workspace) getHandler(request *Request) (sectionHandler, error) {
+// getHandler makes covering cover the buffers of w.
+func (w *workspace) getHandler(request *Request, covering *bufferMemory) (sectionHandler, error) {
+	w.scan.memory, w.verifier.memory = covering, covering
 	w.numbers.Request, w.texts.Request, w.bounds.Request, w.verifier.Request = request, request, request, request
 	switch request.Kind {
 	case kindNumberBracket:

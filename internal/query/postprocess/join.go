@@ -65,6 +65,16 @@ func (j *Join) Apply(ctx context.Context, leftRows, rightRows [][]value.Value) (
 	program, err := expression.CompileContext(ctx, j.Condition)
 	isRightMatched, pair := make([]bool, len(rightRows)), make(row, j.LeftWidth+j.RightWidth)
 	allowance, pacer := memory.NewAllowance(ctx), cpu.NewPacer(ctx)
+	appendPair := func() error {
+		if err := CheckCellCount(len(joined)+1, len(pair)); err != nil {
+			return err
+		}
+		if err := allowance.Add(memory.CountElementBytes[value.Value](len(pair))); err != nil {
+			return err
+		}
+		joined = append(joined, slices.Clone(pair))
+		return nil
+	}
 	for leftIndex := 0; leftIndex < len(leftRows) && err == nil; leftIndex++ {
 		copy(pair, leftRows[leftIndex])
 		countBefore := len(joined)
@@ -73,25 +83,30 @@ func (j *Join) Apply(ctx context.Context, leftRows, rightRows [][]value.Value) (
 				return nil, err
 			}
 			copy(pair[j.LeftWidth:], rightRows[rightIndex])
-			if truth, err := program.EvaluateRow(pair); err != nil {
+			truth, err := program.EvaluateRow(pair)
+			if err == nil && isTrue(truth) {
+				isRightMatched[rightIndex], err = true, appendPair()
+			}
+			if err != nil {
 				return nil, err
-			} else if isTrue(truth) {
-				joined, isRightMatched[rightIndex] = append(joined, slices.Clone(pair)), true
 			}
 		}
 		if clear(pair[j.LeftWidth:]); j.KeepsLeft && len(joined) == countBefore {
-			joined = append(joined, slices.Clone(pair))
+			err = appendPair()
 		}
-		if err = CheckCellCount(len(joined), len(pair)); err == nil {
-			err = cmp.Or(cpu.Yield(ctx), allowance.Cover(int64(len(joined)*len(pair))*cellBytes))
+		err = cmp.Or(err, cpu.Yield(ctx))
+	}
+	clear(pair)
+	for index := 0; j.KeepsRight && index < len(rightRows) && err == nil; index++ {
+		if !isRightMatched[index] {
+			copy(pair[j.LeftWidth:], rightRows[index])
+			err = appendPair()
 		}
 	}
-	for index, right := range rightRows {
-		if j.KeepsRight && !isRightMatched[index] {
-			joined = append(joined, slices.Concat(make(row, j.LeftWidth), right))
-		}
+	if err != nil {
+		return nil, err
 	}
-	return joined, err
+	return joined, nil
 }
 
 // findCandidates returns, for each left row, the indexes of the right rows with equal keys.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -155,8 +156,11 @@ func (b *binder) getOuterResolver() columnResolver {
 // statementState is shared by the binders of all correlated subqueries.
 type statementState struct {
 	// workCount counts the expression nodes that were bound, which WITH queries can multiply.
-	workCount  int
-	subqueries []subqueryResult
+	workCount int
+	// expandedCount counts the nodes of reserveNodes, which expansionMemory covers.
+	expandedCount   int
+	expansionMemory *memory.Allowance
+	subqueries      []subqueryResult
 	// tables has each table that was bound, and expiringTables those of which a plan may name an expired period, the latest last.
 	tables         map[schema.TableID]*Table
 	expiringTables []*Table
@@ -203,7 +207,8 @@ func newBinder(ctx context.Context, environment Environment) *binder {
 	return &binder{
 		Environment: environment, Builder: environment.newBuilder(ctx),
 		ctx: ctx, statementState: &statementState{
-			workingTables: map[*syntax.Recursion]*relation{}, subqueryModifiers: map[*syntax.Node]TypeModifiers{},
+			expansionMemory: memory.NewAllowance(ctx),
+			workingTables:   map[*syntax.Recursion]*relation{}, subqueryModifiers: map[*syntax.Node]TypeModifiers{},
 			correlatedSubqueries: map[*syntax.Node]bool{}, setSubqueries: map[*syntax.Node]bool{},
 			tables: map[schema.TableID]*Table{}, visibleRecordCounts: map[schema.TableID]uint64{}, parsedViews: map[string]*Select{},
 		},
@@ -357,7 +362,7 @@ const (
 // checkComplexity charges the size of node to the statement.
 func (b *binder) checkComplexity(node *expression.Node, depth int) {
 	if b.workCount++; b.workCount > maxWorkCount || depth > maxExpressionDepth {
-		b.Fail(newTooLargeError("the statement is too complex: its expressions expand to more than %d nodes or %d levels", maxWorkCount, maxExpressionDepth))
+		b.Fail(newTooComplexError())
 	}
 	for index := 0; index < len(node.Operands) && b.Err == nil; index++ {
 		b.checkComplexity(node.Operands[index], depth+1)

@@ -67,7 +67,7 @@ func (g *grid) toCells(r *relation, node *expression.Node) *expression.Node {
 	pairs := r.join.left
 	return node.ReplaceInputs(func(input *expression.Node) *expression.Node {
 		if input.Input <= len(pairs.columns) {
-			return pairs.columns[input.Input-1].node
+			return g.chargeExpansion(pairs.columns[input.Input-1].node)
 		}
 		return expression.NewInput(input.Type, input.Input-len(pairs.columns)+pairs.width)
 	})
@@ -81,8 +81,10 @@ func readsOnly(node *expression.Node, side *relation, firstPosition int) bool {
 }
 
 // toSide returns node, for which readsOnly holds, as an expression on the rows of the last step of side.
-func toSide(node *expression.Node, side *relation, firstPosition int) *expression.Node {
-	return node.ReplaceInputs(func(input *expression.Node) *expression.Node { return side.columns[input.Input-firstPosition].node })
+func (b *binder) toSide(node *expression.Node, side *relation, firstPosition int) *expression.Node {
+	return node.ReplaceInputs(func(input *expression.Node) *expression.Node {
+		return b.chargeExpansion(side.columns[input.Input-firstPosition].node)
+	})
 }
 
 // findGrid returns nil unless r is a grid, and the keys of step read only its subjects.
@@ -117,9 +119,9 @@ func (g *grid) moveFilters(r *relation) bool {
 		case condition.CanFail():
 			return false
 		case readsOnly(condition, g.subjects, g.firstSubject):
-			g.addFilter(g.subjects, toSide(condition, g.subjects, g.firstSubject))
+			g.addFilter(g.subjects, g.toSide(condition, g.subjects, g.firstSubject))
 		case readsOnly(condition, g.intervals, g.firstInterval):
-			g.addFilter(g.intervals, toSide(condition, g.intervals, g.firstInterval))
+			g.addFilter(g.intervals, g.toSide(condition, g.intervals, g.firstInterval))
 		default:
 			return false
 		}
@@ -140,7 +142,7 @@ func (g *grid) findKeys(r *relation) bool {
 	groups := g.totals.steps[groupIndex].Group
 	leftKeys, rightKeys := make([]*expression.Node, len(groups.Keys)), make([]*expression.Node, len(groups.Keys))
 	for index, key := range r.join.RightKeys {
-		key = toSide(key, g.totals, 1)
+		key = g.toSide(key, g.totals, 1)
 		position := key.TrimRelabeling().Input
 		if slices.ContainsFunc(groups.BucketLabels, key.Equal) {
 			position = key.ListInputs()[0].Input
@@ -232,7 +234,7 @@ func (g *grid) padCall(r *relation, call plan.Call, intervalCount int) (_ plan.C
 		}
 	}
 	idle, err := expression.EvaluateConstantContext(g.ctx, argument.ReplaceInputs(func(input *expression.Node) *expression.Node { return expression.NewNull(input.Type) }))
-	call = newAggregateCall(call.Aggregate, toSide(argument, g.totals, g.firstTotal))
+	call = newAggregateCall(call.Aggregate, g.toSide(argument, g.totals, g.firstTotal))
 	call.Padding = padding
 	return call, err == nil && !idle.Valid
 }

@@ -208,7 +208,7 @@ func (b *binder) boundKeysBySeries(join *postprocess.Join, left, right *relation
 	}
 	for index, key := range join.LeftKeys {
 		if series := findColumnSeries(left, key.Input); series != nil {
-			b.omitRowsBefore(right, toSide(join.RightKeys[index], right, 1), series)
+			b.omitRowsBefore(right, b.toSide(join.RightKeys[index], right, 1), series)
 		}
 	}
 }

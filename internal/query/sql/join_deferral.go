@@ -12,7 +12,7 @@ import (
 func (b *binder) deferFailingColumns(join *postprocess.Join, left, right, joined *relation) {
 	nodes := b.deferColumnsOfSide(left, join.LeftKeys, 0, join.KeepsRight)
 	nodes = append(nodes, b.deferColumnsOfSide(right, join.RightKeys, len(left.columns), join.KeepsLeft)...)
-	replace := func(input *expression.Node) *expression.Node { return nodes[input.Input-1] }
+	replace := func(input *expression.Node) *expression.Node { return b.chargeExpansion(nodes[input.Input-1]) }
 	join.LeftWidth, join.RightWidth, join.Condition = len(left.columns), len(right.columns), join.Condition.ReplaceInputs(replace)
 	b.checkComplexity(join.Condition, 0)
 	joined.width = join.LeftWidth + join.RightWidth

@@ -123,7 +123,7 @@ func (b *binder) joinLookup(left, right, probing *relation, columns []namedColum
 			case isLookupColumn(part):
 				return m.newColumnSlot(part.Input - firstLookup)
 			case part.Input > 0:
-				return probing.columns[part.Input-firstProbing].node
+				return b.chargeExpansion(probing.columns[part.Input-firstProbing].node)
 			}
 			return nil
 		})

@@ -52,7 +52,7 @@ func (m *matcher) replaceSlots(node *expression.Node, getColumn func(index int) 
 		if input.Input < m.firstSlot {
 			return input
 		}
-		return getColumn(input.Input - m.firstSlot)
+		return m.chargeExpansion(getColumn(input.Input - m.firstSlot))
 	})
 }
 

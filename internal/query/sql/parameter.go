@@ -120,6 +120,9 @@ func (b *binder) bindParameterValue(parameter *Parameter) *expression.Node {
 	}
 	elements := make([]*expression.Node, len(parameter.Elements))
 	for index := range elements {
+		if b.Fail(b.ctx.Err()); b.Err != nil {
+			return expression.NewNull(parameterType)
+		}
 		elements[index] = b.bindParameterValue(&parameter.Elements[index])
 	}
 	return b.Call(expression.Array, elements...)

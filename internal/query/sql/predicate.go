@@ -40,6 +40,10 @@ func (p *planner) canConditionFail(condition *expression.Node) bool {
 
 // translateCondition tests stored columns where it can, and a derived column elsewhere.
 func (p *planner) translateCondition(condition *expression.Node, isNegated bool) plan.Predicate {
+	if err := p.ctx.Err(); err != nil {
+		p.Fail(err)
+		return newTruth(false)
+	}
 	derivedCount := len(p.query.Derived)
 	if predicate, found := p.translateLogic(p.useGeneratedInTests(condition), isNegated); found && (!condition.CanFail() || isLeaf(predicate)) {
 		return predicate

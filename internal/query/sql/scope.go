@@ -62,7 +62,7 @@ func (s *scope) bindByKind(node *syntax.Node) *expression.Node {
 		if column := s.findVisibleColumn(node); node.IsKeyword {
 			return s.bindKeyword(node, column)
 		} else if column != nil {
-			return column
+			return s.chargeExpansion(column)
 		}
 		return s.Fail(newInvalidError("column %q %w", node.String(), ErrUndefinedColumn))
 	case syntax.StringLiteral:

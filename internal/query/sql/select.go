@@ -142,7 +142,7 @@ func (s *selection) bindOutputs(items []syntax.SelectItem) {
 		for _, column := range s.source.columns {
 			if s.checkComplexity(column.node, 0); column.isVisibleAs(item.Node.Qualifier) {
 				column.markUsed()
-				s.outputs = append(s.outputs, namedColumn{name: column.name, node: column.node, modifiers: column.modifiers})
+				s.outputs = append(s.outputs, namedColumn{name: column.name, node: s.chargeExpansion(column.node), modifiers: column.modifiers})
 				s.outputItems = append(s.outputItems, item.Node)
 			}
 		}

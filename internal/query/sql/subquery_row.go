@@ -60,8 +60,10 @@ func (b *binder) newRowCondition(fields []*expression.Node, columns []Column, ro
 		return b.Call(expression.In, fields[0], b.NewArrayConstant(columns[index].Type.GetArrayType(), cells))
 	}
 	alternatives := []*expression.Node{expression.NewBoolean(false)}
-	for start, end := 0, 1; start < len(rows); end++ {
+	for start, end := 0, 1; start < len(rows) && b.Err == nil; end++ {
 		if end == len(rows) || rows[end][index] != rows[start][index] {
+			const alternativeNodeCount = 5 // AND, two comparisons and their constants.
+			b.reserveNodes(alternativeNodeCount + 2*countNodes(fields[0], maxWorkCount))
 			isEqual := b.Call("=", fields[0], expression.NewConstant(columns[index].Type, rows[start][index]))
 			alternatives, start = append(alternatives, b.Call(expression.And, isEqual, b.newRowCondition(fields[1:], columns, rows[start:end]))), end
 		}

@@ -167,6 +167,9 @@ func (e *selectExecution) run(ctx context.Context, statement *sql.Select) (*sql.
 	} else if err == nil {
 		err = e.request.ResultMemory.Grow(ctx, driver.EstimateResultBytes(bound.Rows))
 	}
+	if err == nil {
+		err = e.request.ResultMemory.Grow(ctx, estimateExpansionBytes(bound.Columns, bound.Rows))
+	}
 	return bound, err
 }
 

@@ -10,6 +10,20 @@ import (
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
+// estimateExpansionBytes returns what the texts of rows need beyond driver.EstimateResultBytes, which knows no types. Each is formatted and then encoded.
+func estimateExpansionBytes(columns []sql.Column, rows [][]value.Value) (byteCount int64) {
+	const copyCount = 2
+	for index, column := range columns {
+		if column.Type.GetElementType() != value.Numeric {
+			continue
+		}
+		for _, row := range rows {
+			byteCount += copyCount * int64(column.Type.CountExpansionBytes(row[index].Key))
+		}
+	}
+	return byteCount
+}
+
 // formatRows returns the text of each cell, or nil for NULL. A large result is formatted on all cores.
 func formatRows(columns []sql.Column, rows [][]value.Value) [][]*string {
 	const minShareCells = 4096

@@ -129,7 +129,7 @@ func (e *Export) Write(ctx context.Context, output io.Writer, format string, isR
 
 func (e *Export) writeFile(ctx context.Context, output io.Writer, format string, isRaw bool) (rowCount int, err error) {
 	defer panics.Recover(&err) // The response may have started, so only the caller can still report the error.
-	file := &fileOutput{client: output, fixedBytes: copyBufferBytes + export.CountBytes(e.Rows...) + attachment.CountBytes(e.Attachments)}
+	file := &fileOutput{client: output, columns: e.Columns, fixedBytes: copyBufferBytes + export.CountBytes(e.Rows...) + attachment.CountBytes(e.Attachments)}
 	defer e.shareAttachments()()
 	if file.writer = tablefile.NewCSVWriter(&file.pending, e.Columns, isRaw); format == "parquet" {
 		file.writer = tablefile.NewParquetWriter(&file.pending, e.Columns, firstRowGroupBytes)

@@ -26,6 +26,7 @@ const (
 // fileOutput formats rows into a buffer, so that no row is in use while a write to the client is blocked.
 type fileOutput struct {
 	client    io.Writer
+	columns   []tablefile.Column
 	writer    tablefile.Writer
 	pending   bytes.Buffer
 	allowance *memory.Allowance
@@ -55,7 +56,13 @@ func (e *Exporter) admitOutput(ctx context.Context, output *fileOutput, reservat
 }
 
 func (o *fileOutput) writeRows(rows [][]value.Value) error {
-	if err := o.allowance.Cover(o.countBytes(export.CountBytes(rows...))); err != nil {
+	batchBytes := export.CountBytes(rows...)
+	for _, row := range rows {
+		for index, cell := range row {
+			batchBytes += o.columns[index].Type.CountExpansionBytes(cell.Key)
+		}
+	}
+	if err := o.allowance.Cover(o.countBytes(batchBytes)); err != nil {
 		return err
 	}
 	o.rowCount += len(rows)

@@ -37,7 +37,7 @@ func TestBinaryNumericArrayStaysWithinItsReservation(t *testing.T) {
 	if allocatedBytes := int64(after.TotalAlloc - before.TotalAlloc); allocatedBytes > 10*reservedBytes {
 		err = fmt.Errorf("the parameter exceeds its reservation: %d bytes allocated, %d reserved", allocatedBytes, reservedBytes)
 	}
-	knownbug.ExpectFailure(t, "exceeds its reservation", err)
+	require.NoError(t, err)
 }
 
 func TestOpenTransactionKeepsItsReservation(t *testing.T) {
@@ -55,7 +55,7 @@ func TestOpenTransactionKeepsItsReservation(t *testing.T) {
 			if reservedBytes := budget.GetReservedBytes(memory.SQL); reservedBytes < int64(len(statements)/2) {
 				err = fmt.Errorf("the transaction exceeds its reservation: %d bytes of SQL, %d reserved", len(statements), reservedBytes)
 			}
-			knownbug.ExpectFailure(t, "exceeds its reservation", err)
+			require.NoError(t, err)
 		})
 	}
 }

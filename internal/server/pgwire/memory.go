@@ -11,7 +11,7 @@ import (
 
 // sessionMemory is a session's part of the node's budget.
 type sessionMemory struct {
-	// statements covers the text in progress, the prepared statements and the parameters, and results the rows that are not sent yet.
+	// statements covers the text in progress, the prepared statements, the parameters, the settings and the transaction, and results the rows that are not sent yet.
 	statements, results *memory.Reservation
 	// preparedBytes is the part of statements that the prepared statements hold.
 	preparedBytes int64
@@ -47,11 +47,23 @@ func (s *session) countPreparedBytes() (byteCount int) {
 	return byteCount
 }
 
+// countStateBytes returns the memory of the settings and the transaction.
+func (s *session) countStateBytes() int64 {
+	byteCount, block := s.settings.countChangedBytes(s.initialSettings), s.transaction
+	if block == nil {
+		return byteCount
+	}
+	if block.schemaChange != nil {
+		byteCount += block.schemaChangeBytes
+	}
+	return byteCount + block.onRollback.countChangedBytes(s.initialSettings) + block.onCommit.countChangedBytes(s.initialSettings) + block.countSavepointBytes()
+}
+
 // trimMemory reduces the reservations to what the session keeps after message.
 func (s *session) trimMemory(message pgproto3.FrontendMessage) {
 	var portalBytes, resultBytes int64
 	for _, open := range s.portals {
-		portalBytes += open.parameterBytes + open.estimateStatementBytes()
+		portalBytes += open.parameterBytes + open.estimateStatementBytes() + open.bindSettings.countChangedBytes(s.initialSettings)
 		resultBytes += open.resultBytes
 	}
 	s.memory.results.Shrink(max(0, s.memory.results.GetBytes()-resultBytes))
@@ -59,5 +71,5 @@ func (s *session) trimMemory(message pgproto3.FrontendMessage) {
 	case *pgproto3.Query, *pgproto3.Parse, *pgproto3.Close:
 		s.memory.preparedBytes = int64(s.countPreparedBytes())
 	}
-	s.memory.statements.Shrink(max(0, s.memory.statements.GetBytes()-s.memory.preparedBytes-portalBytes))
+	s.memory.statements.Shrink(max(0, s.memory.statements.GetBytes()-s.memory.preparedBytes-portalBytes-s.countStateBytes()))
 }

@@ -3,6 +3,7 @@ package pgwire
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"strconv"
 	"strings"
 
@@ -63,7 +64,9 @@ func decodeParameter(types *pgtype.Map, oid uint32, format int16, data []byte) (
 	default:
 		parameter.Text = string(data)
 	}
-	if err != nil {
+	if errors.Is(err, value.ErrNumericOverflow) {
+		return parameter, err
+	} else if err != nil {
 		return parameter, newStateError(invalidBinaryValue, "invalid binary value of type %s: %v", parameter.Type, err)
 	}
 	for _, element := range elements {
@@ -92,7 +95,16 @@ func estimateParameterMemory(types *pgtype.Map, oid uint32, format int16, data [
 	} else if countOffset := 12; parameter.IsArray && len(data) >= countOffset+4 {
 		elementCount += min(int(binary.BigEndian.Uint32(data[countOffset:])), len(data)/minBinaryElementBytes)
 	}
-	return int64(copyCount*len(data) + elementBytes*elementCount)
+	digitCount := 0
+	if format == pgtype.BinaryFormatCode && oid == pgtype.NumericOID {
+		digitCount = countNumericTextBytes(data)
+	} else if format == pgtype.BinaryFormatCode && oid == pgtype.NumericArrayOID {
+		_ = visitBinaryArray(data, func(element []byte) error { // decodeParameter reports a malformed array.
+			digitCount += countNumericTextBytes(element)
+			return nil
+		})
+	}
+	return int64(copyCount*(len(data)+digitCount) + elementBytes*elementCount)
 }
 
 // countArraySeparators counts the commas of an array's text that are neither quoted nor escaped.

@@ -1,8 +1,10 @@
 package pgwire
 
 import (
+	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
@@ -15,9 +17,29 @@ type savepoint struct {
 	name               string
 	settings, onCommit settings
 	schemaChange       *Request
+	// totalBytes is the memory of this savepoint and the earlier ones.
+	totalBytes int64
 }
 
-func (s *session) applySavepoint(statement *sql.Savepoint) error {
+func (t *transaction) countSavepointBytes() int64 {
+	if len(t.savepoints) == 0 {
+		return 0
+	}
+	return t.savepoints[len(t.savepoints)-1].totalBytes
+}
+
+func (s *session) addSavepoint(ctx context.Context, name string) error {
+	const settingsMapBytes = 2 << 10
+	block := s.transaction
+	byteCount := int64(len(name)) + 2*settingsMapBytes + s.settings.countChangedBytes(s.initialSettings) + block.onCommit.countChangedBytes(s.initialSettings)
+	if err := s.memory.statements.Grow(ctx, byteCount); err != nil {
+		return err
+	}
+	block.savepoints = append(block.savepoints, savepoint{strings.Clone(name), s.settings, block.onCommit, block.schemaChange, block.countSavepointBytes() + byteCount})
+	return nil
+}
+
+func (s *session) applySavepoint(ctx context.Context, statement *sql.Savepoint) error {
 	block := s.transaction
 	index := len(block.savepoints) - 1
 	for index >= 0 && block.savepoints[index].name != statement.Name {
@@ -31,7 +53,7 @@ func (s *session) applySavepoint(statement *sql.Savepoint) error {
 	case statement.Tag == "SAVEPOINT" && len(block.savepoints) == maxSavepoints:
 		return newStateError(programLimitExceeded, "the transaction already has %d savepoints", maxSavepoints)
 	case statement.Tag == "SAVEPOINT":
-		block.savepoints = append(block.savepoints, savepoint{statement.Name, s.settings, block.onCommit, block.schemaChange})
+		return s.addSavepoint(ctx, statement.Name)
 	case index < 0:
 		return newStateError(invalidSavepoint, "savepoint %q does not exist", statement.Name)
 	case statement.Tag == "RELEASE":
@@ -42,7 +64,7 @@ func (s *session) applySavepoint(statement *sql.Savepoint) error {
 	default:
 		saved := block.savepoints[index]
 		s.settings, block.onCommit, block.schemaChange = saved.settings, saved.onCommit, saved.schemaChange
-		block.savepoints, block.hasFailed = block.savepoints[:index+1], false
+		block.savepoints, block.hasFailed = slices.Delete(block.savepoints, index+1, len(block.savepoints)), false
 		maps.DeleteFunc(s.portals, func(_ string, open *portal) bool { return open.savepointCount > index })
 	}
 	return nil

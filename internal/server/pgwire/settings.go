@@ -179,8 +179,18 @@ func (s settings) withValue(name, text string) (settings, error) {
 			definition.name, text, definition.defaultValue)
 	}
 	changed := maps.Clone(s)
-	changed[definition.name] = normalized
+	changed[definition.name] = strings.Clone(normalized) // It must not keep the text of its whole message alive.
 	return changed, nil
+}
+
+// countChangedBytes returns the size of the values that differ from those of initial, which the startup message bounds.
+func (s settings) countChangedBytes(initial settings) (byteCount int64) {
+	for name, text := range s {
+		if text != initial[name] {
+			byteCount += int64(len(text))
+		}
+	}
+	return byteCount
 }
 
 // apply returns the settings after statement, given the session's initial ones.

@@ -68,7 +68,7 @@ func (s *session) runStatement(ctx context.Context, portal *portal) (*Result, er
 		return s.applyTransaction(ctx, statement)
 	}
 	if statement, isSavepoint := parsed.Statement.(*sql.Savepoint); isSavepoint {
-		return &Result{}, s.applySavepoint(statement)
+		return &Result{}, s.applySavepoint(ctx, statement)
 	}
 	if block.hasFailed {
 		return nil, errFailedTransaction
@@ -116,7 +116,7 @@ func (s *session) runStatement(ctx context.Context, portal *portal) (*Result, er
 	case s.settings[readOnlySetting] == "on":
 		return nil, newStateError(readOnlyTransaction, "cannot execute %s in a read-only transaction", getCommandTag(parsed.Statement, 0))
 	}
-	block.schemaChange = &request
+	block.schemaChange, block.schemaChangeBytes = &request, s.memory.statements.GetBytes()
 	return &Result{}, nil
 }
 

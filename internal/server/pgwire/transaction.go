@@ -21,7 +21,9 @@ type transaction struct {
 	// The settings that a rollback and a commit leave. SET LOCAL changes neither.
 	onRollback, onCommit settings
 	schemaChange         *Request
-	savepoints           []savepoint
+	// schemaChangeBytes is the session's reservation when it deferred schemaChange, which covers the syntax tree and the parameters.
+	schemaChangeBytes int64
+	savepoints        []savepoint
 }
 
 var (

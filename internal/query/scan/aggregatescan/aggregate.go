@@ -55,7 +55,7 @@ func aggregateSlice(ctx context.Context, input *scan.Input, slice segment.Slice,
 	}
 	if len(groupBy) == 0 && areSubtractable(aggregates, streams) {
 		totals := computeTotals(ctx, input, slice, aggregates)
-		return tables.updateTable(func(table *aggregate.Table) error {
+		return tables.updateTable(func(table *pooledTable) error {
 			states, err := table.FindStates(nil)
 			for index := range states {
 				states[index].Merge(aggregates[index].Function, &totals[index])
@@ -63,7 +63,8 @@ func aggregateSlice(ctx context.Context, input *scan.Input, slice segment.Slice,
 			return err
 		})
 	}
-	filter := rowfilter.Compile(ctx, slice, input.Filter)
+	filter, releaseMatchers := rowfilter.CompileReserved(ctx, slice, input.Filter)
+	defer releaseMatchers()
 	defer scan.ReserveScratch(ctx, filter.EstimateScratchBytes())()
 	if partial, err := maybeAggregateLateRows(ctx, filter, groupBy, aggregates, streams); err != nil {
 		return err

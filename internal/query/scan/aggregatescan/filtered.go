@@ -18,7 +18,9 @@ type filteredAccumulator struct {
 
 // addFilteredOutput adds an aggregate of a streamed column, in the rows that match the column's Filter.
 func (s *streamer) addFilteredOutput(a *Aggregation, rows *rowfilter.Selection, column *plan.DerivedColumn, function plan.Function) aggregateOutput {
-	matches := rowfilter.Compile(s.ctx, rows.Segment.SliceAll(), column.Filter).Refine(s.ctx, rows)
+	filter, releaseMatchers := rowfilter.CompileReserved(s.ctx, rows.Segment.SliceAll(), column.Filter)
+	defer releaseMatchers()
+	matches := filter.Refine(s.ctx, rows)
 	if matches.RowCount == rows.RowCount {
 		matches.Release()
 		return s.addOutput(a, rows, column, function)

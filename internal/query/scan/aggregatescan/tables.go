@@ -21,6 +21,8 @@ type pooledTable struct {
 	allowance *memory.Allowance
 }
 
+func (t *pooledTable) coverMemory() error { return t.allowance.Cover(int64(t.GetMemoryBytes())) }
+
 // maxPooledTables bounds the copies of each group, and the serial time of their merge.
 const maxPooledTables = 4
 
@@ -35,10 +37,10 @@ func newTablePool(ctx context.Context, input *scan.Input, groupBy []plan.GroupKe
 }
 
 // updateTable calls update with exclusive access to one of the tables, and reserves the memory by which that grows.
-func (p tablePool) updateTable(update func(*aggregate.Table) error) error {
+func (p tablePool) updateTable(update func(*pooledTable) error) error {
 	table := <-p
 	defer func() { p <- table }()
-	return cmp.Or(update(table.Table), table.allowance.Cover(int64(table.GetMemoryBytes())))
+	return cmp.Or(update(table), table.coverMemory())
 }
 
 // mergeTables must follow the last update.
@@ -49,7 +51,7 @@ func (p tablePool) mergeTables() (_ *aggregate.Table, err error) {
 		err = merged.Merge(other.Table)
 		other.allowance.Release()
 		other.Release()
-		err = cmp.Or(err, merged.allowance.Cover(int64(merged.GetMemoryBytes())))
+		err = cmp.Or(err, merged.coverMemory())
 	}
 	return merged.Table, err
 }
@@ -74,7 +76,7 @@ func (a *Aggregation) addToTable(tables tablePool) error {
 			chunk = reader.AppendKey(chunk, remaining[len(keyEnds)-1])
 			keyEnds = append(keyEnds, uint32(len(chunk)))
 		}
-		if err := tables.updateTable(func(table *aggregate.Table) error {
+		if err := tables.updateTable(func(table *pooledTable) error {
 			table.Reserve(len(groups))
 			return a.addChunk(table, remaining[:len(keyEnds)-1], chunk, keyEnds, numbering)
 		}); err != nil {
@@ -85,15 +87,21 @@ func (a *Aggregation) addToTable(tables tablePool) error {
 }
 
 // addChunk adds groups, whose keys end at keyEnds[1:], and sets their elements of numbering to their numbers in table.
-func (a *Aggregation) addChunk(table *aggregate.Table, groups []uint32, keys aggregate.GroupKey, keyEnds, numbering []uint32) error {
+func (a *Aggregation) addChunk(table *pooledTable, groups []uint32, keys aggregate.GroupKey, keyEnds, numbering []uint32) error {
 	for position, group := range groups {
 		number, err := table.FindGroup(keys[keyEnds[position]:keyEnds[position+1]])
 		if err != nil {
 			return err
 		}
 		states := table.GetStates(number)
+		previousBytes := table.CountExtremeBytes(states)
 		for index, output := range a.outputs {
 			output.addToState(int(group), &states[index])
+		}
+		if table.HasTextExtremes() {
+			if err := cmp.Or(table.AddExtremeBytes(table.CountExtremeBytes(states)-previousBytes), table.coverMemory()); err != nil {
+				return err
+			}
 		}
 		numbering[group] = uint32(number)
 	}

@@ -44,7 +44,9 @@ type superset struct {
 
 // computeTotals returns the state of each of aggregates, which are subtractable.
 func computeTotals(ctx context.Context, input *scan.Input, slice segment.Slice, aggregates []plan.Aggregate) []aggregate.State {
-	s := totalScanner{ctx: ctx, filter: rowfilter.Compile(ctx, slice, input.Filter), parallelism: input.Parallelism}
+	filter, releaseMatchers := rowfilter.CompileReserved(ctx, slice, input.Filter)
+	defer releaseMatchers()
+	s := totalScanner{ctx: ctx, filter: filter, parallelism: input.Parallelism}
 	defer func() { s.rows.Release() }()
 	states := make([]aggregate.State, len(aggregates))
 	if s.filter.MaxRows == 0 {

@@ -122,7 +122,7 @@ func (d *deriver) appendDerivedSlice(ctx context.Context, results *[]derivedSlic
 			derived.storage.release()
 		}
 	}()
-	rows := rowfilter.Compile(ctx, slice, &d.stages[0]).SelectRows(ctx)
+	rows := selectRows(ctx, slice, &d.stages[0])
 	for index := range d.columns {
 		if index > 0 && len(d.stages[index].Children) > 0 {
 			rows = derived.refineRows(ctx, rows, &d.stages[index])
@@ -141,7 +141,15 @@ func (d *deriver) appendDerivedSlice(ctx context.Context, results *[]derivedSlic
 
 func (d *derivedSlice) refineRows(ctx context.Context, rows *rowfilter.Selection, predicate *plan.Predicate) *rowfilter.Selection {
 	rows.Segment = d.Segment
-	return rowfilter.Compile(ctx, d.Segment.SliceAll(), predicate).Refine(ctx, rows)
+	filter, releaseMatchers := rowfilter.CompileReserved(ctx, d.Segment.SliceAll(), predicate)
+	defer releaseMatchers()
+	return filter.Refine(ctx, rows)
+}
+
+func selectRows(ctx context.Context, slice segment.Slice, predicate *plan.Predicate) *rowfilter.Selection {
+	filter, releaseMatchers := rowfilter.CompileReserved(ctx, slice, predicate)
+	defer releaseMatchers()
+	return filter.SelectRows(ctx)
 }
 
 func (d *derivedSlice) addColumn(ctx context.Context, evaluation *ColumnEvaluation) error {

@@ -16,9 +16,11 @@ type KeyReader struct {
 	// earlier reads the other keys, if there are any. earlierCells caches their cells, by their number modulo its length.
 	earlier      *KeyReader
 	earlierCells *[cachedCellCount]numberedCells
+	// longCells has the last cells that exceeded maxCachedCellBytes. No reservation covers a reader, and each key has one.
+	longCells numberedCells
 }
 
-const cachedCellCount = 1024
+const cachedCellCount, maxCachedCellBytes = 1024, 512
 
 type numberedCells struct {
 	number uint32
@@ -47,8 +49,16 @@ func (r *KeyReader) SplitCode(code uint32) (_ aggregate.GroupKey, digit uint32) 
 		return nil, digit
 	}
 	cached := &r.earlierCells[earlier%cachedCellCount]
-	if cached.number != earlier || cached.cells == nil {
-		cached.number, cached.cells = earlier, r.earlier.AppendKey(cached.cells[:0], earlier)
+	if cached.number == earlier && cached.cells != nil {
+		return cached.cells, digit
+	}
+	if r.longCells.number == earlier && r.longCells.cells != nil {
+		return r.longCells.cells, digit
+	}
+	cached.number, cached.cells = earlier, r.earlier.AppendKey(cached.cells[:0], earlier)
+	if len(cached.cells) > maxCachedCellBytes {
+		r.longCells, *cached = *cached, numberedCells{}
+		return r.longCells.cells, digit
 	}
 	return cached.cells, digit
 }

@@ -34,7 +34,8 @@ func newValuePart(ctx context.Context, input *scan.Input, slice segment.Slice, d
 	if allowed.Start >= allowed.End {
 		return valuePart{}
 	}
-	filter := rowfilter.Compile(ctx, slice, others)
+	filter, releaseMatchers := rowfilter.CompileReserved(ctx, slice, others)
+	defer releaseMatchers()
 	if part, isStored := maybeNewStoredPart(ctx, input.CacheMemory, filter, column, allowed); isStored {
 		return part
 	}

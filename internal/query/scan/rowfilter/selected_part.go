@@ -42,7 +42,8 @@ func SelectParts(ctx context.Context, input scan.Input) (_ []SelectedPart, err e
 // computeRows evaluates the filter. The end of ctx, which leaves a selection incomplete, reaches the caller as a failed read does.
 func (p *SelectedPart) computeRows(ctx context.Context, input *scan.Input) (_ *Selection, releaseMemory func()) {
 	segment.RaiseReadError(ctx.Err())
-	filter := Compile(ctx, p.Slice, input.Filter)
+	filter, releaseMatchers := CompileReserved(ctx, p.Slice, input.Filter)
+	defer releaseMatchers()
 	releaseMemory = scan.ReserveScratch(ctx, filter.EstimateScratchBytes())
 	rows := filter.SelectRowsInParallel(ctx, input.Parallelism)
 	segment.RaiseReadError(ctx.Err())

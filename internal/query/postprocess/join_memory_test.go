@@ -5,11 +5,12 @@ import (
 	"testing"
 	"unsafe"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func newNumberRows(rowCount int) (rows []row) {
@@ -30,5 +31,5 @@ func TestUnmatchedRightRowsOfAJoinAreReserved(t *testing.T) {
 	if byteCount := int64(len(joined)*(leftWidth+1)) * int64(unsafe.Sizeof(value.Value{})); byteCount > reservation.GetBytes() {
 		err = fmt.Errorf("the joined rows exceed their reservation: %d bytes, %d reserved", byteCount, reservation.GetBytes())
 	}
-	knownbug.ExpectFailure(t, "exceed their reservation", err)
+	require.NoError(t, err)
 }

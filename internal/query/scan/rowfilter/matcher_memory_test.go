@@ -8,13 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/scan/scantest"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestMatchesOfManyPatternsAreReserved(t *testing.T) {
@@ -29,21 +29,26 @@ func TestMatchesOfManyPatternsAreReserved(t *testing.T) {
 		text += fmt.Sprintf(", '%%x%d%%'", index)
 	}
 	predicate := scantest.BindQuery(t, text+"])").Filter
-	ctx := memory.WithReservation(t.Context(), memory.NewBudget(budgetBytes).NewReservation(memory.Query, "the query"))
+	compile := func(size memory.Size) (filter *Filter, reservation *memory.Reservation, err error) {
+		defer segment.RecoverReadError(&err)
+		reservation = memory.NewBudget(size).NewReservation(memory.Query, "the query")
+		filter, _ = CompileReserved(memory.WithReservation(t.Context(), reservation), slice, predicate)
+		return filter, reservation, nil
+	}
+	_, _, err := compile(budgetBytes)
+	require.Equal(t, errcode.TooLarge, errcode.Get(err))
+
 	var before, after runtime.MemStats
-	filter := Compile(ctx, slice, predicate)
 	runtime.GC()
 	runtime.GC() // The second cycle empties the pools.
 	runtime.ReadMemStats(&before)
+	filter, reservation, err := compile(32 * budgetBytes)
+	require.NoError(t, err)
 	masks := []bitpack.Mask{{1}} // The first row suffices.
 	filter.MatchBlocks(0, masks)
 	runtime.GC()
 	runtime.ReadMemStats(&after)
 	runtime.KeepAlive(filter)
 	require.True(t, AreEmpty(masks))
-	var err error
-	if liveBytes := int64(after.HeapAlloc) - int64(before.HeapAlloc); liveBytes > budgetBytes {
-		err = fmt.Errorf("the patterns exceed the memory: %d bytes of %d", liveBytes, budgetBytes)
-	}
-	knownbug.ExpectFailure(t, "exceed the memory", err)
+	require.Less(t, int64(after.HeapAlloc)-int64(before.HeapAlloc), reservation.GetBytes())
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/schema"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // measureLiveBytes returns the size of the reachable heap.
@@ -54,5 +53,32 @@ func TestPercentilesOfManyGroupsStayWithinTheMemory(t *testing.T) {
 	if peakBytes > budgetBytes {
 		err = fmt.Errorf("the query exceeds the worker's memory: %d reachable bytes of %d", peakBytes, budgetBytes)
 	}
-	knownbug.ExpectFailure(t, "exceeds the worker's memory", err)
+	require.NoError(t, err)
+}
+
+func TestPercentilesInChunksOfGroupsEqualThoseOfOneSearch(t *testing.T) {
+	const groupCount, valueCount, percentileCount = 300, 50, 40
+	var recordIndex int64
+	batches := generateBatches(3, groupCount*valueCount/3, func() (ts, object, size int64) {
+		recordIndex++
+		return 0, recordIndex % groupCount, recordIndex * 7919 % 10_007
+	})
+	var fractions []string
+	for index := range percentileCount {
+		fractions = append(fractions, fmt.Sprint(float64(index+1)/(percentileCount+1)))
+	}
+	query := bindQuery(t, "SELECT object, percentile_disc(ARRAY["+strings.Join(fractions, ", ")+"]) WITHIN GROUP (ORDER BY size) FROM t GROUP BY 1")
+	var replies []*Reply
+	for _, budget := range []*memory.Budget{nil, memory.NewBudget(16 << 20)} {
+		cluster := newTestCluster(t, rand.New(rand.NewPCG(1, 0)), Config{Memory: budget}, batches, schema.KeyOrder)
+		reply, err := cluster.runQuery(t, query, "")
+		require.NoError(t, err)
+		replies = append(replies, reply)
+	}
+	require.Len(t, replies[0].Rows, groupCount)
+	require.Equal(t, replies[0].Rows, replies[1].Rows)
+	require.Greater(t, replies[1].RoundCount, replies[0].RoundCount)
+	for _, round := range replies[1].Rounds[1:] {
+		require.Contains(t, round.Method, "grouped")
+	}
 }

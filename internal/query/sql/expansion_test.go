@@ -6,9 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestExpandedJoinConditionStaysWithinBudget(t *testing.T) {
@@ -30,5 +31,5 @@ func TestExpandedJoinConditionStaysWithinBudget(t *testing.T) {
 	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; err == nil && allocatedBytes > budgetBytes {
 		err = fmt.Errorf("the join's condition exceeds the budget: %d bytes allocated of %d", allocatedBytes, budgetBytes)
 	}
-	knownbug.ExpectFailure(t, "exceeds the budget", err)
+	require.NoError(t, err)
 }

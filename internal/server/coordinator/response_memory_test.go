@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/sql"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestTextOfANumericResultIsReserved(t *testing.T) {
@@ -20,8 +19,8 @@ func TestTextOfANumericResultIsReserved(t *testing.T) {
 	for _, cells := range formatRows(bound.Columns, bound.Rows) {
 		textBytes += int64(len(*cells[0]))
 	}
-	if reservedBytes := driver.EstimateResultBytes(bound.Rows); textBytes > reservedBytes {
+	if reservedBytes := driver.EstimateResultBytes(bound.Rows) + estimateExpansionBytes(bound.Columns, bound.Rows); textBytes > reservedBytes {
 		err = fmt.Errorf("the result's text exceeds its reservation: %d bytes, %d reserved", textBytes, reservedBytes)
 	}
-	knownbug.ExpectFailure(t, "exceeds its reservation", err)
+	require.NoError(t, err)
 }
