@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -132,5 +133,31 @@ func TestRoundsFromAScratchFileEqualTheReference(t *testing.T) {
 			extent.startWorker(t, Config{Memory: memory.NewBudget(256 << 10), Scratch: scratch}).checkQuery(t, text)
 			require.Positive(t, scratch.fileCount.Load(), text)
 		}
+	}
+}
+
+func TestOverestimatedLeaderDoesNotSendItsGroupWhole(t *testing.T) {
+	const text = "SELECT * FROM (SELECT extreme, url, sum(size), rank() OVER (PARTITION BY extreme ORDER BY sum(size) DESC) AS r FROM t GROUP BY 1, 2) s WHERE r <= 1"
+	const segmentRows, leaderSize, secondSize = 2000, 10000, 9000
+	// The second segment has a refund for the first key, which no bound reflects. It leaves that key above, at or below the second one.
+	for _, refund := range []int64{leaderSize - secondSize - 1, leaderSize - secondSize, leaderSize - secondSize + 1, leaderSize - 500, leaderSize} {
+		extent := newMeteredExtent(t, 2, segmentRows, func(index int64) segmenttest.Row {
+			switch index {
+			case 0:
+				return newRequestRow(index, 0, 0, 200, leaderSize)
+			case 1:
+				return newRequestRow(index, 0, 1, 200, secondSize)
+			case segmentRows:
+				return newRequestRow(index, 0, 0, 200, -refund)
+			}
+			return newRequestRow(index, 0, index, 200, 1)
+		})
+		// The keys of the group exceed what one verifier may receive.
+		cluster := extent.startWorker(t, Config{RouteCosts: RouteCosts{MaxTreeBytes: 1 << 20, MessageBytes: 1, MaxNodeBytes: 64 << 10}})
+		cluster.checkQuery(t, text)
+		reply, err := cluster.runQuery(t, bindQuery(t, text), "")
+		require.NoError(t, err)
+		isExchanged := slices.ContainsFunc(reply.Rounds, func(round RoundStats) bool { return strings.HasPrefix(round.Method, "keyed") })
+		require.Equal(t, refund == leaderSize, isExchanged, "refund %d", refund)
 	}
 }

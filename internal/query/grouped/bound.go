@@ -20,6 +20,8 @@ type boundSubrequest struct {
 	recordCount, maxResidual, maxEntryCount uint64
 	// minTotal is a known estimate of the smallest leader's total.
 	minTotal uint64
+	// isMinTotalVerified states that k keys are known to reach minTotal, so the verifier does not raise it to its own estimate.
+	isMinTotalVerified bool
 	// isExploratory states that no total is known yet, so there is no maxResidual to divide among the nodes. Each node then derives its
 	// residual from its own k-th largest total.
 	isExploratory bool
@@ -31,6 +33,7 @@ const (
 	flagExploratory = 1 << iota
 	flagShortHashes
 	flagHasMinTotal
+	flagVerifiedMinTotal
 )
 
 func getFlag(isSet bool, flag uint64) uint64 {
@@ -42,7 +45,8 @@ func getFlag(isSet bool, flag uint64) uint64 {
 
 // write needs one byte for the usual first subrequest of a group.
 func (p *boundSubrequest) write(writer *wire.Writer) {
-	writer.PutUint(getFlag(p.isExploratory, flagExploratory) | getFlag(p.hasShortHashes, flagShortHashes) | getFlag(p.minTotal > 0, flagHasMinTotal))
+	flags := getFlag(p.isExploratory, flagExploratory) | getFlag(p.hasShortHashes, flagShortHashes)
+	writer.PutUint(flags | getFlag(p.minTotal > 0, flagHasMinTotal) | getFlag(p.isMinTotalVerified, flagVerifiedMinTotal))
 	if p.minTotal > 0 {
 		writer.PutUint(p.minTotal)
 	}
@@ -56,6 +60,7 @@ func (p *boundSubrequest) write(writer *wire.Writer) {
 func readBoundSubrequest(reader *wire.Reader) boundSubrequest {
 	flags := reader.ReadUint()
 	p := boundSubrequest{isExploratory: flags&flagExploratory != 0, hasShortHashes: flags&flagShortHashes != 0}
+	p.isMinTotalVerified = flags&flagVerifiedMinTotal != 0
 	if flags&flagHasMinTotal != 0 {
 		p.minTotal = reader.ReadUint()
 	}

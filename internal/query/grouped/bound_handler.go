@@ -102,7 +102,7 @@ func (h *boundHandler) finalizeSections(output *wire.Writer, body *wire.Reader, 
 	format := h.getHashFormat(subrequest.hasShortHashes)
 	h.addSections(sections, format)
 	minTotal := subrequest.minTotal
-	if k := h.Ranking.K; k > 0 {
+	if k := h.Ranking.K; k > 0 && !subrequest.isMinTotalVerified {
 		minTotal = max(minTotal, list.findEstimate(k, minTotal, &h.scratch))
 	}
 	if subrequest.hasShortHashes {

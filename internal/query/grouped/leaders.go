@@ -20,8 +20,8 @@ type LeaderQuery struct {
 	Sizes
 }
 
-// stage selects the next subrequest for a group. A group only moves to later stages, with one exception: if its proof fails after a
-// round with short hashes, it returns to stageThreshold once.
+// stage selects the next subrequest for a group. A group only moves to later stages, with one exception: if its proof fails,
+// it returns to stageThreshold, once for full hashes and once for a verified total.
 type stage uint8
 
 const (
@@ -42,6 +42,8 @@ const (
 type groupState struct {
 	stage          stage
 	hasShortHashes bool
+	// isMinTotalVerified is that of a boundSubrequest.
+	isMinTotalVerified bool
 	boundOutcome
 }
 
@@ -52,7 +54,7 @@ type leaderSearch struct {
 	leaders [][]keyed.KeyTotal
 }
 
-// FindLeaders returns the leaders of each group, best first, in at most five rounds, or seven after a collision of short hashes, if they fit in memory.
+// FindLeaders returns the leaders of each group, best first, in at most five rounds, and three more after each of two failed proofs, if they fit in memory.
 // It also returns the groups that bounds cannot prune and that are too large for one verifier. Those need a keyed exchange.
 func FindLeaders(ctx context.Context, cluster Cluster, query LeaderQuery) (leaders [][]keyed.KeyTotal, unresolved []int, err error) {
 	s := &leaderSearch{LeaderQuery: query, cluster: cluster, states: make([]groupState, len(query.Groups))}
@@ -151,18 +153,22 @@ func (s *leaderSearch) isWorthCompressing(subrequests []subrequest) bool {
 }
 
 // retryGroup follows a failed proof. With short hashes its likely cause is a collision, which full hashes avoid at less cost than the whole group.
+// Otherwise the estimate of the smallest leader was too high, as with negative values, or with retracted records that a day file still has.
+// The verified total of the k-th candidate is not, so the keys that can reach it include all leaders.
 func (s *leaderSearch) retryGroup(group int, leaders []keyed.KeyTotal) {
-	state, k := &s.states[group], s.Ranking.K
-	if !state.hasShortHashes {
+	state, verifiedTotal := &s.states[group], uint64(0)
+	if k := s.Ranking.K; k > 0 && len(leaders) >= k {
+		verifiedTotal = leaders[k-1].Sum.Clamp()
+	}
+	if !state.hasShortHashes && (state.isMinTotalVerified || verifiedTotal == 0) {
 		s.sendWhole(group)
 		return
 	}
-	if *state = (groupState{stage: stageThreshold}); s.Ranking.MinTotal != nil {
+	*state = groupState{stage: stageThreshold, isMinTotalVerified: !state.hasShortHashes}
+	if s.Ranking.MinTotal != nil {
 		state.minTotal = s.Ranking.MinTotal.Clamp()
 	}
-	if k > 0 && len(leaders) >= k {
-		state.minTotal = max(state.minTotal, leaders[k-1].Sum.Clamp())
-	}
+	state.minTotal = max(state.minTotal, verifiedTotal)
 }
 
 // areProven reports whether leaders, which are the best of the candidates, are also the best of their whole group, given that no other

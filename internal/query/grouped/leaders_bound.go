@@ -63,6 +63,7 @@ func (s *leaderSearch) boundGroups(ctx context.Context, groups []int) error {
 func (s *leaderSearch) newBoundSubrequest(group int) (_ boundSubrequest, entryCount, mergedCount float64) {
 	state, k, recordCount := &s.states[group], uint64(s.Ranking.K), s.Groups[group].Count
 	question, prunedCount := boundSubrequest{recordCount: recordCount, minTotal: state.minTotal, hasShortHashes: state.hasShortHashes}, float64(2*exploratoryDivisor*(k+1))
+	question.isMinTotalVerified = state.isMinTotalVerified
 	if state.stage == stageHeavy {
 		question.isExploratory = true
 		// With about this many records of a skewed group, a task's k-th total is large enough for a residual of 1.
