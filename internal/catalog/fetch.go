@@ -28,8 +28,9 @@ const (
 type fetchQueue struct {
 	storage Storage
 	// wakeups is notified whenever an attempt ends.
-	wakeups wakeup.Signal
-	fetches map[snapshot.ExtentID]*fetch
+	wakeups  wakeup.Signal
+	fetches  map[snapshot.ExtentID]*fetch
+	detached *detachedCalls
 }
 
 // workKind selects the method of Storage that a fetch calls.
@@ -50,6 +51,8 @@ type fetch struct {
 	// result delivers the outcome of the running attempt, and cancel ends that attempt. result is nil if none is running.
 	result chan fetchResult
 	cancel context.CancelFunc
+	// end is closed once that attempt has returned.
+	end chan struct{}
 }
 
 type fetchResult struct {
@@ -87,11 +90,14 @@ func (q *fetchQueue) assign(kind workKind, assignment Assignment) {
 	q.fetches[assignment.Extent] = &fetch{Assignment: assignment, kind: kind}
 }
 
-// remove returns once no attempt on extent is running.
+// remove returns once no attempt on extent is running, or that attempt is detached.
 func (q *fetchQueue) remove(extent snapshot.ExtentID) {
 	if f := q.fetches[extent]; f != nil && f.result != nil {
 		f.cancel()
-		<-f.result // The attempt is obsolete, whatever its result.
+		// The attempt is obsolete, whatever its result. A verification only reads, so no later work depends on its end.
+		if !waitForEnd(f.end) && f.kind != verificationWork {
+			q.detached.ends[extent] = f.end
+		}
 	}
 	delete(q.fetches, extent)
 }
@@ -100,6 +106,7 @@ func (q *fetchQueue) removeAll() {
 	for _, extent := range q.listExtents() {
 		q.remove(extent)
 	}
+	q.detached.waitForAll()
 }
 
 // startDue starts attempts up to the limit, the newest records first, because most queries read them. It reports whether the limit has
@@ -118,7 +125,7 @@ func (q *fetchQueue) startDue(ctx context.Context) (hasBacklog bool) {
 	for _, f := range q.fetches {
 		if f.result != nil {
 			countRunning(f)
-		} else if !f.notBefore.After(now) {
+		} else if !f.notBefore.After(now) && !q.detached.isRunning(f.Extent) {
 			due = append(due, f)
 		}
 	}
@@ -149,11 +156,14 @@ func (f *fetch) getPriority() int {
 func (q *fetchQueue) startAttempt(ctx context.Context, f *fetch) {
 	ctx, f.cancel = context.WithCancel(ctx)
 	assignment, results := f.Assignment, make(chan fetchResult, 1)
-	f.result = results
-	onPanic := func(err error) {
-		results <- fetchResult{err: err}
+	end := make(chan struct{})
+	f.result, f.end = results, end
+	finish := func(result fetchResult) {
+		results <- result
+		close(end)
 		q.wakeups.Notify()
 	}
+	onPanic := func(err error) { finish(fetchResult{err: err}) }
 	panics.Go(onPanic, func() {
 		var result fetchResult
 		switch f.kind {
@@ -164,13 +174,13 @@ func (q *fetchQueue) startAttempt(ctx context.Context, f *fetch) {
 		case verificationWork:
 			result.err = q.storage.VerifyExtent(ctx, assignment.GetBatches())
 		}
-		results <- result
-		q.wakeups.Notify()
+		finish(result)
 	})
 }
 
 // collectFinished adds the reports of the attempts that have a result to pending, and delays the retry of those that have failed.
 func (q *fetchQueue) collectFinished(pending *pendingReports) (hasFinished bool) {
+	q.detached.forgetFinished()
 	for _, extent := range q.listExtents() {
 		f := q.fetches[extent]
 		if len(f.result) == 0 {

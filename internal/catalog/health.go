@@ -15,6 +15,8 @@ type Health struct {
 	IsAtFillLimit bool `cbor:"12,keyasint,omitempty"`
 	// IsDiskFailing means that the cause of IsDiskFull is a disk that hangs or returns errors.
 	IsDiskFailing bool `cbor:"10,keyasint,omitempty"`
+	// IsPartlyHung means that the only cause of IsDiskFailing is a hung call, while the worker's probe file passes.
+	IsPartlyHung bool `cbor:"13,keyasint,omitempty"`
 	// RepairProgressBytes grows whenever a fetch of this process comes further than its earlier attempts.
 	RepairProgressBytes int64 `cbor:"11,keyasint,omitempty"`
 	// StoredBytes is the size of the files of the worker's copies, without their logs.

@@ -70,8 +70,15 @@ func (r *reconciler) offerCopies(ctx context.Context, incarnation Incarnation) {
 	if len(r.unoffered) == 0 || time.Now().Before(r.nextOfferTime) {
 		return
 	}
-	var deferred []snapshot.ExtentIdentity
-	for chunk := range slices.Chunk(r.unoffered, maxReportCount) {
+	var offered, deferred []snapshot.ExtentIdentity
+	for _, identity := range r.unoffered {
+		if r.detached.isRunning(identity.Extent) { // The catalog could adopt a copy that is being deleted.
+			deferred = append(deferred, identity)
+		} else {
+			offered = append(offered, identity)
+		}
+	}
+	for chunk := range slices.Chunk(offered, maxReportCount) {
 		reply, err := OfferCopiesProcedure.Call(ctx, r.session.client.leader, &OfferRequest{Incarnation: incarnation, Copies: chunk})
 		if err != nil {
 			break // The catalog refuses only an old incarnation, or during a restore. A full list follows both.
@@ -80,7 +87,7 @@ func (r *reconciler) offerCopies(ctx context.Context, incarnation Incarnation) {
 			if f := r.fetches.fetches[identity.Extent]; f != nil && f.Token == identity.Token {
 				r.fetches.remove(identity.Extent)
 			}
-			_ = r.session.storage.DeleteCopy(identity) // After a failure, the next full list finds the copy again.
+			r.detached.deleteCopy(r.session.storage, identity)
 		}
 		deferred = append(deferred, reply.Deferred...)
 	}

@@ -51,6 +51,7 @@ type reconciler struct {
 	needsFullList    bool
 	unsent           pendingReports
 	fetches          fetchQueue
+	detached         *detachedCalls
 	lastVerification verificationReport
 	// unoffered holds the copies that no assignment has accounted for, until the catalog has decided on them.
 	unoffered     []snapshot.ExtentIdentity
@@ -59,9 +60,10 @@ type reconciler struct {
 
 func newReconciler(session *Session) *reconciler {
 	wakeups := wakeup.NewSignal()
+	detached := newDetachedCalls(wakeups)
 	return &reconciler{
-		session: session, wakeups: wakeups, damaged: map[snapshot.ExtentID]bool{}, unverifiedEnd: math.MaxUint64,
-		fetches: fetchQueue{storage: session.storage, wakeups: wakeups, fetches: map[snapshot.ExtentID]*fetch{}},
+		session: session, wakeups: wakeups, damaged: map[snapshot.ExtentID]bool{}, unverifiedEnd: math.MaxUint64, detached: detached,
+		fetches: fetchQueue{storage: session.storage, wakeups: wakeups, fetches: map[snapshot.ExtentID]*fetch{}, detached: detached},
 	}
 }
 
@@ -98,9 +100,6 @@ func (r *reconciler) addDamage(extent snapshot.ExtentID) {
 }
 
 func (r *reconciler) run(ctx context.Context) error {
-	var damageReporter panics.WaitGroup
-	defer damageReporter.Wait()
-	damageReporter.GoLoop(ctx, r.reportOverdueDamage)
 	fullListTicker := time.NewTicker(fullListInterval)
 	defer fullListTicker.Stop()
 	defer r.fetches.removeAll()
@@ -219,8 +218,8 @@ func (r *reconciler) applyList(list *AssignmentList) {
 func (r *reconciler) reportMissingOpenCopies(assignments []Assignment) {
 	stored := r.session.storage.ListCopies()
 	for _, assignment := range assignments {
-		if assignment.State == CopyOpen && assignment.BatchCount > 0 &&
-			(!slices.Contains(stored, assignment.GetBatches().GetIdentity()) || r.fetches.fetches[assignment.Extent] != nil) {
+		isChanging := r.fetches.fetches[assignment.Extent] != nil || r.detached.isRunning(assignment.Extent)
+		if assignment.State == CopyOpen && assignment.BatchCount > 0 && (isChanging || !slices.Contains(stored, assignment.GetBatches().GetIdentity())) {
 			r.unsent.copies = append(r.unsent.copies, CopyReport{Extent: assignment.Extent})
 		}
 	}
@@ -240,6 +239,8 @@ func (r *reconciler) applyAssignment(assignment Assignment) {
 	case CopyComplete:
 		isUnconfirmed := assignment.Comparison != nil && assignment.Comparison.Digest == nil
 		switch {
+		case r.detached.isRunning(assignment.Extent):
+			r.unsent.copies = append(r.unsent.copies, CopyReport{Extent: assignment.Extent})
 		case !isUnconfirmed && storage.SealExtent(assignment.GetBatches(), assignment.Retracted) == nil:
 			if assignment.VerifySince != 0 {
 				r.fetches.assign(verificationWork, assignment)
@@ -250,7 +251,6 @@ func (r *reconciler) applyAssignment(assignment Assignment) {
 			r.unsent.copies = append(r.unsent.copies, CopyReport{Extent: assignment.Extent})
 		}
 	case CopyRemoved:
-		// After a failure, the next full list finds the copy again.
-		_ = storage.DeleteCopy(assignment.GetBatches().GetIdentity())
+		r.detached.deleteCopy(storage, assignment.GetBatches().GetIdentity())
 	}
 }

@@ -6,17 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/base/clock"
-	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-const (
-	// verificationReportInterval limits the commits of a whole cluster that verifies its disks after a power loss.
-	verificationReportInterval = 30 * time.Second
-	// damageReportTimeout is how long damage waits for the reconciler before it is reported past it.
-	damageReportTimeout = 5 * time.Second
-)
+// verificationReportInterval limits the commits of a whole cluster that verifies its disks after a power loss.
+const verificationReportInterval = 30 * time.Second
 
 // ReportVerification declares that this process has read its copies of all extents from unverifiedEnd on, and has called
 // ReportDamage for the damaged ones. The catalog relies on no copy until then, so the last call must pass 0. It does not block.
@@ -45,22 +39,6 @@ func (r *reconciler) maybeReportVerification(ctx context.Context, incarnation In
 	request := &ReportRequest{Incarnation: incarnation, UnverifiedEnd: &unverifiedEnd}
 	if _, err := ReportCopiesProcedure.Call(ctx, r.session.client.leader, request); err == nil {
 		r.lastVerification = verificationReport{incarnation: incarnation, unverifiedEnd: unverifiedEnd, time: time.Now()}
-	}
-}
-
-// reportOverdueDamage covers for a reconciler that a hung disk has blocked in a delete or a canceled fetch. The reconciler
-// still sends the same reports when it resumes, because only its own are ordered after those of completed fetches.
-func (r *reconciler) reportOverdueDamage(ctx context.Context) {
-	var previous, reported []CopyReport
-	for clock.Sleep(ctx, damageReportTimeout) == nil {
-		current := panics.CallLocked(&r.mu, r.listDamageLocked)
-		if slices.Equal(current, previous) && !slices.Equal(current, reported) {
-			pending := pendingReports{copies: current}
-			if r.sendReports(ctx, *r.session.incarnation.Load(), &pending); pending.isEmpty() {
-				reported = current
-			}
-		}
-		previous = current
 	}
 }
 

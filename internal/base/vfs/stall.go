@@ -2,86 +2,141 @@ package vfs
 
 import (
 	"container/list"
+	"context"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
 )
 
-// StallMonitor times the calls that wait for a disk, which no context can end. The zero StallMonitor is ready for use.
-type StallMonitor struct {
-	mu sync.Mutex
-	// startTimes has the time.Time of each pending call, oldest first.
-	startTimes list.List
+// minBytesPerSecond is the throughput of the slowest disk that counts as working.
+const minBytesPerSecond = 1 << 20
+
+// Call describes one system call on a disk.
+type Call struct {
+	Operation, Name string
+	// ByteCount is what the call reads, writes or makes durable.
+	ByteCount int64
+	// IsRead marks the calls that a reader of the file Name makes. IsForeground marks those that a query may wait for.
+	IsRead, IsForeground bool
 }
 
-// BeginCall counts a call as pending until end is called.
-func (m *StallMonitor) BeginCall() (end func()) {
+// PendingCall is a Call that has not returned.
+type PendingCall struct {
+	Call
+	StartTime time.Time
+	monitor   *StallMonitor
+
+	// The mutex of monitor guards the remaining fields.
+	element *list.Element
+	// progressTick is the tick of the call's start, or of the last return of an older call.
+	progressTick int64
+	isHung       bool
+	// onHang may be nil.
+	onHang func()
+}
+
+// StallMonitor times the calls that wait for a disk, which no context can end. The zero StallMonitor is ready for use.
+//
+// A call is hung once it has been pending for a timeout, plus the time of its bytes at minBytesPerSecond, and all older calls are
+// hung too. The timeout starts again whenever an older call returns, so the queue of a slow disk does not count. It is counted
+// in ticks, so a pause of the process does not count either.
+type StallMonitor struct {
+	// hungCalls is the result of the last tick.
+	hungCalls atomic.Pointer[[]*PendingCall]
+
+	// mu is never held during a call.
+	mu sync.Mutex
+	// pending has each *PendingCall, oldest first.
+	pending   list.List
+	tickCount int64
+}
+
+// BeginCall counts call as pending until the End of the result.
+func (m *StallMonitor) BeginCall(call Call) *PendingCall {
+	begun := &PendingCall{Call: call, StartTime: time.Now(), monitor: m}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	element := m.startTimes.PushBack(time.Now())
-	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.startTimes.Remove(element)
-	}
+	begun.progressTick = m.tickCount
+	begun.element = m.pending.PushBack(begun)
+	return begun
 }
 
-// GetLongestWait returns the age of the oldest pending call, or 0.
+// End records that the call has returned.
+func (c *PendingCall) End() {
+	m := c.monitor
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if next := c.element.Next(); next != nil {
+		next.Value.(*PendingCall).progressTick = m.tickCount
+	}
+	m.pending.Remove(c.element)
+}
+
+// SetHangHandler has onHang called once if the call becomes hung. onHang must not block, nor use the monitor.
+func (c *PendingCall) SetHangHandler(onHang func()) {
+	c.monitor.mu.Lock()
+	defer c.monitor.mu.Unlock()
+	c.onHang = onHang
+}
+
+// Describe returns the text of an error about a hung call.
+func (c *PendingCall) Describe() string {
+	return fmt.Sprintf("the disk hangs in the %s of %s", c.Operation, c.Name)
+}
+
+// GetLongestWait returns the age of the oldest pending call that IsForeground, or 0.
 func (m *StallMonitor) GetLongestWait() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if oldest := m.startTimes.Front(); oldest != nil {
-		return time.Since(oldest.Value.(time.Time))
+	for element := m.pending.Front(); element != nil; element = element.Next() {
+		if call := element.Value.(*PendingCall); call.IsForeground {
+			return time.Since(call.StartTime)
+		}
 	}
 	return 0
 }
 
-// MonitorReads returns an FS whose reads m times.
-func (m *StallMonitor) MonitorReads(base FS) FS { return monitoredFS{base, m} }
-
-type monitoredFS struct {
-	FS
-	monitor *StallMonitor
-}
-
-func (f monitoredFS) ReadFile(name string) ([]byte, error) {
-	defer f.monitor.BeginCall()()
-	return f.FS.ReadFile(name)
-}
-
-func (f monitoredFS) Open(name string) (Reader, error) {
-	defer f.monitor.BeginCall()()
-	file, err := f.FS.Open(name)
-	if err != nil {
-		return nil, err
+// ListHungCalls returns the calls that were hung at the last tick of DetectHangs, oldest first. It takes no lock.
+func (m *StallMonitor) ListHungCalls() []*PendingCall {
+	if calls := m.hungCalls.Load(); calls != nil {
+		return *calls
 	}
-	return monitoredReader{file, f.monitor}, nil
+	return nil
 }
 
-type monitoredReader struct {
-	Reader
-	monitor *StallMonitor
-}
-
-func (r monitoredReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	defer r.monitor.BeginCall()()
-	return r.Reader.ReadAt(buffer, offset)
-}
-
-// Prefetch waits if the disk's queue is full.
-func (r monitoredReader) Prefetch(offset, size int64) {
-	defer r.monitor.BeginCall()()
-	r.Reader.Prefetch(offset, size)
-}
-
-// StartDirectReads implements DirectReader. It times the start and the wait, and not the caller's work between them.
-func (r monitoredReader) StartDirectReads(reads []DirectRead) (wait func()) {
-	defer r.monitor.BeginCall()()
-	waitForReads := StartDirectReads(r.Reader, reads)
-	if waitForReads == nil {
-		return nil
+// DetectHangs updates ListHungCalls and then calls onTick once a second, until ctx ends.
+func (m *StallMonitor) DetectHangs(ctx context.Context, timeoutSeconds int64, onTick func()) {
+	for clock.Sleep(ctx, time.Second) == nil {
+		m.countTick(timeoutSeconds)
+		onTick()
 	}
-	return func() {
-		defer r.monitor.BeginCall()()
-		waitForReads()
+}
+
+func (m *StallMonitor) countTick(timeoutSeconds int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.tickCount++
+	var hungCalls []*PendingCall
+	var progressTick int64
+	isOlderCallRunning := false
+	for element := m.pending.Front(); element != nil; element = element.Next() {
+		call := element.Value.(*PendingCall)
+		progressTick = max(progressTick, call.progressTick)
+		isOverdue := m.tickCount-progressTick >= timeoutSeconds+call.ByteCount/minBytesPerSecond
+		if isOverdue && !isOlderCallRunning && !call.isHung {
+			call.isHung = true
+			if call.onHang != nil {
+				call.onHang()
+			}
+		}
+		if call.isHung {
+			hungCalls = append(hungCalls, call)
+		} else {
+			isOlderCallRunning = true
+		}
 	}
+	m.hungCalls.Store(&hungCalls)
 }

@@ -55,6 +55,8 @@ type Config struct {
 	// State holds the checkpoint: usually a kv.Directory with the same path as Directory.
 	State        kv.Disk
 	StateMachine StateMachine
+	// Stalls is the monitor that times the calls of State, or nil. Open adds the calls of FS.
+	Stalls *vfs.StallMonitor
 	// Logger may be nil.
 	Logger *slog.Logger
 	// CheckpointEntries is the number of log entries between checkpoints, and

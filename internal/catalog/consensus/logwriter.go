@@ -44,13 +44,17 @@ const (
 
 var errStalledDisk = errors.New("the write of committed entries has stalled")
 
-// tickLogWriterLocked stops a leader whose disk lags far behind a quorum of its followers.
+// tickLogWriterLocked stops a leader whose disk hangs, or lags far behind a quorum of its followers.
 // Its heartbeats would prevent an election, but it can apply only what it has written.
 func (r *replica) tickLogWriterLocked() {
 	writer := &r.logWriter
 	if writer.isWriting {
 		writer.writingTicks++
 		r.publishStatusLocked()
+	}
+	if r.leaderID == r.node.id && r.node.findHungCall() != nil {
+		r.stopLocked(errStalledDisk)
+		return
 	}
 	isLagging := r.leaderID == r.node.id && r.storage.applied.Index < writer.recentCommits[0]
 	copy(writer.recentCommits[:], writer.recentCommits[1:])

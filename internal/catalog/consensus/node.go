@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -42,7 +42,7 @@ type Node struct {
 	arrivalOrders [maxMembers + 1]arrivalOrder
 
 	// mu also serializes Raft and the state machine. It is never held across an RPC or a disk write.
-	mu sync.Mutex
+	mu *stateLock
 	// storage is nil while the directory is closed. Only run replaces it.
 	storage *storage
 	// replica is nil unless the member takes part in Raft.
@@ -70,7 +70,9 @@ func Open(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.CheckpointEntries = cmp.Or(config.CheckpointEntries, defaultCheckpointEntries)
 	config.RetainedEntries = cmp.Or(config.RetainedEntries, defaultRetainedEntries)
-	n := &Node{config: config, id: members.findID(config.Name), stopped: make(chan error, 1), interrupt: func() {}}
+	config.Stalls = cmp.Or(config.Stalls, new(vfs.StallMonitor))
+	config.FS = config.Stalls.MonitorCalls(config.FS)
+	n := &Node{config: config, mu: newStateLock(), id: members.findID(config.Name), stopped: make(chan error, 1), interrupt: func() {}}
 	n.registered = make(chan struct{})
 	n.configuredMembers, n.addressSemaphore = members, semaphore.NewWeighted(1)
 	n.addresses.Store(n.newAddressState(addressTable{}))
@@ -95,7 +97,13 @@ func Open(config Config) (*Node, error) {
 	var ctx context.Context
 	ctx, n.stop = context.WithCancelCause(context.Background())
 	panics.Go(panics.Exit, func() {
+		// The detector outlasts ctx, because it ends the hung reads that run waits for.
+		detectorContext, stopDetector := context.WithCancel(context.Background())
+		detector := panics.WaitGroup{OnPanic: panics.Exit}
+		detector.Go(func() { n.detectHungCalls(detectorContext) })
 		runErr := n.run(ctx, openErr)
+		stopDetector()
+		detector.Wait()
 		// The semaphore is never released, so that no handler writes to the directory after it is unlocked.
 		acquireErr := n.addressSemaphore.Acquire(context.WithoutCancel(ctx), 1)
 		n.stopped <- errors.Join(runErr, acquireErr, n.directoryLock.Close())
@@ -173,7 +181,7 @@ func (n *Node) WaitForUrgentBarrier(ctx context.Context) error {
 
 func (n *Node) submitProposal(ctx context.Context, submitted *proposal) (any, error) {
 	submitted.outcome = make(chan outcome, 1)
-	if err := n.withReplica(func(r *replica) { r.enqueueProposalLocked(submitted) }); err != nil {
+	if err := n.withReplicaContext(ctx, func(r *replica) { r.enqueueProposalLocked(submitted) }); err != nil {
 		return nil, err
 	}
 	defer submitted.isAbandoned.Store(true)
@@ -206,11 +214,13 @@ func (n *Node) View(read func(state kv.Reader)) error {
 }
 
 // GetStatus returns the member's status. It is cheap, and may be called from anywhere.
-func (n *Node) GetStatus() Status { return *n.status.Load() }
+func (n *Node) GetStatus() Status { return n.applyHungCall(*n.status.Load()) }
 
-// GetStateBytes returns the size of the checkpoint on disk, or 0 while the directory is closed.
+// GetStateBytes returns the size of the checkpoint on disk, or 0 while the directory is closed or the disk hangs.
 func (n *Node) GetStateBytes() uint64 {
-	n.mu.Lock()
+	if !n.mu.lockUnlessHung(context.Background()) {
+		return 0
+	}
 	defer n.mu.Unlock()
 	if n.storage == nil {
 		return 0
@@ -230,16 +240,26 @@ func (n *Node) withLock(action func()) {
 	action()
 }
 
-// withReplica runs action under the mutex, if the member takes part in Raft.
+// withReplica runs action under the mutex, if the member takes part in Raft. It does not wait for the mutex while the disk hangs.
 func (n *Node) withReplica(action func(*replica)) error {
-	n.mu.Lock()
+	return n.withReplicaContext(context.Background(), action)
+}
+
+func (n *Node) withReplicaContext(ctx context.Context, action func(*replica)) error {
+	if !n.mu.lockUnlessHung(ctx) {
+		return cmp.Or(ctx.Err(), n.newWaitingError())
+	}
 	defer n.mu.Unlock()
 	if n.replica == nil {
-		status := n.GetStatus()
-		return n.newUnavailableError(fmt.Sprintf("it is %s: %s", status.Role, status.Reason))
+		return n.newWaitingError()
 	}
 	action(n.replica)
 	return nil
+}
+
+func (n *Node) newWaitingError() error {
+	status := n.GetStatus()
+	return n.newUnavailableError(fmt.Sprintf("it is %s: %s", status.Role, status.Reason))
 }
 
 func (n *Node) newUnavailableError(cause string) error {

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardstat/shardstat/internal/base/vfs"
 )
 
 const (
@@ -20,15 +22,17 @@ type Directory struct {
 	Path string
 	// CacheBytes is the size of the cache of verified blocks. Zero selects a few MiB.
 	CacheBytes int64
-	// fileSystem replaces the operating system's in tests.
-	fileSystem pebblevfs.FS
+	// Stalls, if set, times the calls of the open store.
+	Stalls *vfs.StallMonitor
+	// FS replaces the operating system's in tests.
+	FS pebblevfs.FS
 }
 
 func (d Directory) getFileSystem() pebblevfs.FS {
-	if d.fileSystem == nil {
+	if d.FS == nil {
 		return pebblevfs.Default
 	}
-	return d.fileSystem
+	return d.FS
 }
 
 func (d Directory) getPath(name string) string { return d.getFileSystem().PathJoin(d.Path, name) }
@@ -46,7 +50,7 @@ func (d Directory) Open() (Store, error) {
 }
 
 func (d Directory) openStore() (*pebbleStore, error) {
-	return openPebble(d.getFileSystem(), d.getPath(storeName), d.CacheBytes)
+	return openPebble(d.getFileSystem(), d.getPath(storeName), d.CacheBytes, d.Stalls)
 }
 
 // importVersion1 replaces the store with the content of the version 1 file, if there is one, and then removes

@@ -31,7 +31,7 @@ type content = map[string]string
 func formatKey(index int) string { return fmt.Sprintf("%06d", index) }
 
 func newTestDirectory(fileSystem pebblevfs.FS) Directory {
-	return Directory{Path: "/", fileSystem: fileSystem}
+	return Directory{Path: "/", FS: fileSystem}
 }
 
 // drawChanges returns random changes, and the content after them.

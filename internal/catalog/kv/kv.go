@@ -51,7 +51,7 @@ type Store interface {
 	// GetFailure returns the first error of a read, a write or background work, or nil. A store that
 	// has failed must be closed. It can be opened again, unless the error is ErrCorrupt.
 	GetFailure() error
-	// GetDiskBytes returns the size of the store's files.
+	// GetDiskBytes returns the size of the store's files after its last commit. It does not wait for the disk.
 	GetDiskBytes() uint64
 	// Close releases the store. Every Snapshot must be closed first.
 	Close() error

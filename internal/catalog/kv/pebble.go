@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardstat/shardstat/internal/base/vfs"
 )
 
 const (
@@ -28,10 +31,15 @@ const (
 type pebbleStore struct {
 	database *pebble.DB
 	failure  *firstFailure
+	// diskBytes is measured after each commit, because a measurement waits for any write of the manifest.
+	diskBytes atomic.Uint64
 }
 
-func openPebble(fileSystem pebblevfs.FS, path string, cacheBytes int64) (*pebbleStore, error) {
+func openPebble(fileSystem pebblevfs.FS, path string, cacheBytes int64, stalls *vfs.StallMonitor) (*pebbleStore, error) {
 	failure := new(firstFailure)
+	if stalls != nil {
+		fileSystem = &monitoredFS{FS: fileSystem, stalls: stalls, failure: failure}
+	}
 	recordReadError := func(err error) { failure.record(classifyReadError(err)) }
 	options := &pebble.Options{
 		FS:        &failStopFS{FS: &maskingFS{FS: fileSystem}, failure: failure},
@@ -59,8 +67,12 @@ func openPebble(fileSystem pebblevfs.FS, path string, cacheBytes int64) (*pebble
 		_ = database.Close() // It can only report consequences of err.
 		return nil, err
 	}
-	return &pebbleStore{database: database, failure: failure}, nil
+	store := &pebbleStore{database: database, failure: failure}
+	store.measureDiskBytes()
+	return store, nil
 }
+
+func (s *pebbleStore) measureDiskBytes() { s.diskBytes.Store(s.database.Metrics().DiskSpaceUsage()) }
 
 // quietLogger drops Pebble's progress messages. Its errors reach the EventListener too.
 type quietLogger struct{}
@@ -114,12 +126,13 @@ func (s *pebbleStore) commitBatch(fill func(*pebble.Batch) error) error {
 		err = s.database.Flush()
 	}
 	s.failure.record(err)
+	s.measureDiskBytes()
 	return s.failure.get()
 }
 
 func (s *pebbleStore) GetFailure() error { return s.failure.get() }
 
-func (s *pebbleStore) GetDiskBytes() uint64 { return s.database.Metrics().DiskSpaceUsage() }
+func (s *pebbleStore) GetDiskBytes() uint64 { return s.diskBytes.Load() }
 
 func (s *pebbleStore) Close() error { return s.database.Close() }
 

@@ -67,3 +67,10 @@ func (l *liveness) listWorkersNeedingSpace() (workers []snapshot.WorkerID) {
 	}
 	return workers
 }
+
+// isPartlyHung returns catalog.Health.IsPartlyHung of the worker's last heartbeat, or false if that is late.
+func (l *liveness) isPartlyHung(id snapshot.WorkerID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return int(id) < len(l.observations) && l.observations[id].health.IsPartlyHung && !l.observations[id].isLate(getHeartbeatInterval(len(l.observations)))
+}

@@ -21,7 +21,7 @@ func (s *Service) listProbeTargets(_ context.Context, request *catalog.ProbeTarg
 		sampleCount++
 	}
 	list, err := readLocal(s, func(kv.Reader) (*catalog.ProbeTargetList, error) {
-		return s.machine.ListProbeTargets(request, sampleCount)
+		return s.machine.ListProbeTargets(request, sampleCount, s.liveness.isPartlyHung)
 	})
 	if err != nil {
 		return nil, err

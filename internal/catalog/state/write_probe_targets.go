@@ -4,10 +4,16 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // ListProbeTargets answers request with sampleCount samples. It leaves IntervalMilliseconds zero.
-func (m *Machine) ListProbeTargets(request *catalog.ProbeTargetRequest, sampleCount int) (*catalog.ProbeTargetList, error) {
+//
+// A known worker for which isPartlyHung is true stays listed although it accepts no copies. It is the writer's
+// evidence of a fault that trial writes do not detect, and that the other workers of its zone may have too.
+func (m *Machine) ListProbeTargets(
+	request *catalog.ProbeTargetRequest, sampleCount int, isPartlyHung func(snapshot.WorkerID) bool,
+) (*catalog.ProbeTargetList, error) {
 	writer, err := m.findIncarnation(request.Incarnation)
 	if err != nil {
 		return nil, err
@@ -20,7 +26,7 @@ func (m *Machine) ListProbeTargets(request *catalog.ProbeTargetRequest, sampleCo
 	list := &catalog.ProbeTargetList{Zones: make([][]catalog.Replica, 1), NextSampleIndex: request.SampleIndex + uint32(sampleCount)}
 	zoneIndexes := map[string]int{writer.Zone: 0}
 	for _, id := range slices.Compact(targets) {
-		if int(id) >= len(m.workers) || id == writer.ID || !m.workers[id].toPlacement().AcceptsCopies() {
+		if int(id) >= len(m.workers) || id == writer.ID || !m.workers[id].toPlacement().AcceptsCopies() && !isPartlyHung(id) {
 			continue
 		}
 		index, isListed := zoneIndexes[m.workers[id].Zone]

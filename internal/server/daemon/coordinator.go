@@ -62,11 +62,12 @@ func serveCoordinator(ctx context.Context, options *CoordinatorOptions) error {
 		}
 		defer postgresListener.Close()
 	}
+	stalls := new(vfs.StallMonitor)
 	node, err := coordinator.Start(coordinator.Config{
 		Catalog: service.Config{RepairDelay: options.RepairDelay, Consensus: consensus.Config{
 			Name: options.Name, Members: members, Transport: p.transport, Logger: p.logger,
-			FS: vfs.OS, Directory: options.DataDirectory,
-			State: kv.Directory{Path: options.DataDirectory, CacheBytes: p.memory.GetTotalBytes() / catalogCacheDivisor},
+			FS: vfs.OS, Directory: options.DataDirectory, Stalls: stalls,
+			State: kv.Directory{Path: options.DataDirectory, CacheBytes: p.memory.GetTotalBytes() / catalogCacheDivisor, Stalls: stalls},
 		}},
 		Mux: &p.mux, Memory: p.memory, SlowQueryThreshold: options.SlowQueryThreshold, OnQuery: p.metrics.NewQueryObserver(),
 	})

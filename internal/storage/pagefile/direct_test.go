@@ -139,7 +139,7 @@ func TestDirectReadsAreVerifiedAndAwaitedAfterAnError(t *testing.T) {
 func TestDirectReadsOfARemovedFileReturnItsPages(t *testing.T) {
 	pages, name := generatePages(rand.New(rand.NewPCG(1, 6)), 600, 16<<10), filepath.Join(t.TempDir(), "file")
 	require.NoError(t, vfs.WriteFile(vfs.OS, name, contents{pages}.encode(t)))
-	fs := vfs.LimitOpenFiles(new(vfs.StallMonitor).MonitorReads(vfs.OS), 1)
+	fs := vfs.LimitOpenFiles(new(vfs.StallMonitor).MonitorCalls(vfs.OS), 1)
 	file, err := fs.Open(name)
 	require.NoError(t, err)
 	defer file.Close()

@@ -32,7 +32,7 @@ func (n *Node) monitorDisk() {
 
 // measureDiskSpace records the zero DiskSpace if the file system does not report its size.
 func (n *Node) measureDiskSpace() {
-	space, _ := n.config.FS.GetSpace(n.config.Directory)
+	space, _ := n.store.GetSpace()
 	n.diskSpace.Store(&catalog.DiskSpace{FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes})
 }
 
@@ -44,10 +44,11 @@ func (n *Node) isDiskFull() bool {
 func (s replicaStorage) GetHealth() catalog.Health {
 	n := s.node
 	defer n.heartbeats.Notify()
-	stats := n.store.GetStats()
+	stats := n.store.GetStatsFromMemory()
 	return catalog.Health{
 		IsDiskFull: n.isDiskFull(), IsDiskFailing: n.store.IsDiskFailing(), Disk: *n.diskSpace.Load(), Version: n.config.Version,
 		LacksRepairSpace: isRecentFailure(n.repairs.noSpaceTime.Load()), IsAtFillLimit: isRecentFailure(n.repairs.fillLimitTime.Load()),
+		IsPartlyHung:       n.store.IsDiskPartlyHung(),
 		PendingCompactions: stats.PendingCompactionCount, RepairProgressBytes: stats.RepairProgressBytes,
 		StoredBytes: int64(stats.SegmentBytes) + stats.DayFileBytes, DerivedBytes: stats.DerivedBytes,
 	}

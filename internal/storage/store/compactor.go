@@ -5,10 +5,10 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 )
 
 // readLifetime is how long after a query a copy is compacted in expectation of more.
@@ -40,9 +40,13 @@ func (s *Store) runCompactor(ctx context.Context) {
 	for ctx.Err() == nil {
 		replicas := panics.CallLocked(s.mu.RLocker(), func() []*replica { return slices.SortedFunc(maps.Values(s.pending), compareVisitOrder) })
 		var dueTimes []time.Time
-		getFreeBytes := sync.OnceValue(s.getFreeBytes)
+		// The measurement precedes the visits, because a call on the disk must not hold the mutex of a replica, which the heartbeat needs.
+		var space vfs.Space
+		if len(replicas) > 0 {
+			space = s.measureSpace()
+		}
 		for _, r := range replicas {
-			if dueTime := s.visitReplica(r, getFreeBytes); !dueTime.IsZero() {
+			if dueTime := s.visitReplica(r, space); !dueTime.IsZero() {
 				dueTimes = append(dueTimes, dueTime)
 			}
 		}
@@ -61,11 +65,11 @@ func (s *Store) runCompactor(ctx context.Context) {
 }
 
 // visitReplica starts tasks on r. It returns when to visit it again at the latest, or zero once it is no longer pending.
-func (s *Store) visitReplica(r *replica, getFreeBytes func() int64) (dueTime time.Time) {
+func (s *Store) visitReplica(r *replica, space vfs.Space) (dueTime time.Time) {
 	s.mu.RLock()
 	changeCount := r.changeCount
 	s.mu.RUnlock()
-	dueTime = panics.CallLocked(&r.mu, func() time.Time { return r.startTasksLocked(time.Now(), getFreeBytes) })
+	dueTime = panics.CallLocked(&r.mu, func() time.Time { return r.startTasksLocked(time.Now(), space) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if dueTime.IsZero() && changeCount == r.changeCount && s.pending[r.extent] == r {
@@ -76,19 +80,19 @@ func (s *Store) visitReplica(r *replica, getFreeBytes func() int64) (dueTime tim
 
 // startTasksLocked returns the time of the next visit, or zero if the copy needs none until it changes.
 // Work that lacks a slot or memory needs no exact time, because the end of any task causes a visit.
-func (r *replica) startTasksLocked(now time.Time, getFreeBytes func() int64) time.Time {
+func (r *replica) startTasksLocked(now time.Time, space vfs.Space) time.Time {
 	if r.isDiscarded {
 		return time.Time{}
 	} else if now.Before(r.retryTime) {
 		return r.retryTime
 	}
 	indexTime, isIndexBlocked := r.startBuildsLocked(now)
-	merge, isMergeBlocked := r.planMergeLocked(now, getFreeBytes)
+	merge, isMergeBlocked := r.planMergeLocked(now, space.FreeBytes/freeSpaceDivisor)
 	for r.maybeStartLocked(merge) {
 		if merge.kind == diskMergeTask {
 			r.mergeWaitStart = time.Time{}
 		}
-		merge, isMergeBlocked = r.planMergeLocked(now, getFreeBytes)
+		merge, isMergeBlocked = r.planMergeLocked(now, space.FreeBytes/freeSpaceDivisor)
 	}
 	if isMergeBlocked {
 		r.mergeWaitStart = cmp.Or(r.mergeWaitStart, now)
@@ -102,7 +106,7 @@ func (r *replica) startTasksLocked(now time.Time, getFreeBytes func() int64) tim
 		r.maybeStartLocked(r.planCleanupLocked(isActive))
 	}
 	isCleanupBlocked := !hasCleanupSlot && (r.hasUnusedFiles || r.hasActiveLog)
-	isDayTaskBlocked := !isMergeBlocked && r.startDayTaskLocked(now, getFreeBytes)
+	isDayTaskBlocked := !isMergeBlocked && r.startDayTaskLocked(now, space)
 	switch {
 	case !indexTime.IsZero():
 		return indexTime

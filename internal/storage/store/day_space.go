@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/dayfile/daybuild"
 )
@@ -52,13 +53,12 @@ func (r *replica) recordFullDiskLocked(usedBytes int64) {
 	r.minDayBuildBytes = max(r.minDayBuildBytes, usedBytes+usedBytes/marginDivisor)
 }
 
-// fitsDayFile takes the result of getFreeBytes. It also applies the limit at which the writes of the build would fail.
+// fitsDayFile also applies the limit at which the writes of the build would fail.
 // A running build counts with its whole reservation, although the free space already lacks the part that it has written.
-func (s *Store) fitsDayFile(byteCount, usableBytes int64) bool {
+func (s *Store) fitsDayFile(byteCount int64, space vfs.Space) bool {
 	storedBytes := s.storedBytes.Load()
 	byteCount += s.dayReservedBytes.Load()
-	return storedBytes+byteCount <= (storedBytes+freeSpaceDivisor*usableBytes)/100*maxBuildFillPercent &&
-		checkScratchSpace(s.config.FS, s.config.Directory, byteCount) == nil
+	return storedBytes+byteCount <= (storedBytes+space.FreeBytes)/100*maxBuildFillPercent && checkScratchReserve(space, byteCount) == nil
 }
 
 // maybeEvictDayFiles removes derived files, oldest extent first, until the others and incomingBytes are within maxDayFileFillPercent.

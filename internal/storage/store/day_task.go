@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 )
@@ -52,7 +53,7 @@ func (r *replica) planDayFileLocked() (liveSpans []snapshot.Span, version snapsh
 
 // startDayTaskLocked starts to rewrite a sealed copy whose compaction has ended. It
 // reports whether that is due, but must wait for DayFileDelay, a slot or disk space.
-func (r *replica) startDayTaskLocked(now time.Time, getFreeBytes func() int64) (isBlocked bool) {
+func (r *replica) startDayTaskLocked(now time.Time, space vfs.Space) (isBlocked bool) {
 	liveSpans, version := r.planDayFileLocked()
 	s, span, needsBuild := r.store, snapshot.Span{End: r.committedEnd}, findSharedFile(r.sharedFiles, r.getDayPartID(version, dayfile.ManifestPart)) == nil
 	// A recovered copy is sealed soon after the worker is ready. Until then, its day file must count as pending work too.
@@ -73,7 +74,7 @@ func (r *replica) startDayTaskLocked(now time.Time, getFreeBytes func() int64) (
 	if needsBuild {
 		reservedBytes = max(r.estimateBuildBytesLocked(size.byteCount)-finishedBytes, 0)
 	}
-	if isDelayed || now.Before(r.dayRetryTime) || !s.hasIdleSlot(dayTask) || s.dayMemory.hasWaiter.Load() || needsBuild && !s.fitsDayFile(reservedBytes, getFreeBytes()) {
+	if isDelayed || now.Before(r.dayRetryTime) || !s.hasIdleSlot(dayTask) || s.dayMemory.hasWaiter.Load() || needsBuild && !s.fitsDayFile(reservedBytes, space) {
 		return true
 	}
 	work := &dayJob{

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 )
 
@@ -17,7 +18,7 @@ const (
 	// A failed read or write shortens the time between two probes from probeInterval to minProbeInterval.
 	probeInterval, minProbeInterval = 10 * time.Second, time.Second
 	probeFileName                   = "probe" + vfs.TemporarySuffix
-	// diskTimeoutSeconds is how long a probe, or the read of a header, may take.
+	// diskTimeoutSeconds is how long a probe, or any one call, may take.
 	diskTimeoutSeconds = 30
 )
 
@@ -25,7 +26,13 @@ var errDiskTimeout = fmt.Errorf("the disk has not answered for %d seconds", disk
 
 // MonitorDisk writes and reads a file in probeDirectory periodically, until ctx ends. Without that, a disk could be dead for
 // a day while caches answer the queries. While the probe fails, each copy with an unreadable file is reported as damaged.
+// It also detects the hung calls of all other users of the disk.
 func (s *Store) MonitorDisk(ctx context.Context, probeDirectory string) {
+	ctx, cancel := context.WithCancel(ctx)
+	detector := panics.WaitGroup{OnPanic: panics.Exit}
+	defer detector.Wait()
+	defer cancel()
+	detector.GoLoop(ctx, s.detectHungCalls)
 	probes, headerReads := diskCaller{store: s}, diskCaller{store: s}
 	for clock.Sleep(ctx, minProbeInterval) == nil {
 		select {
@@ -41,8 +48,18 @@ func (s *Store) MonitorDisk(ctx context.Context, probeDirectory string) {
 	}
 }
 
-// IsDiskFailing reports whether the last probe of MonitorDisk timed out, or failed for another reason than a lack of space.
-func (s *Store) IsDiskFailing() bool { return s.isDiskFailing.Load() }
+// IsDiskFailing reports whether any call is hung, or the last probe of MonitorDisk timed out or failed for another reason than a lack of space.
+func (s *Store) IsDiskFailing() bool {
+	return s.isDiskFailing.Load() || len(s.stalls.ListHungCalls()) > 0
+}
+
+// IsDiskPartlyHung reports whether a call is hung although the last probe has passed.
+func (s *Store) IsDiskPartlyHung() bool {
+	return !s.isDiskFailing.Load() && len(s.stalls.ListHungCalls()) > 0
+}
+
+// GetSpace measures the disk. It blocks while the disk hangs.
+func (s *Store) GetSpace() (vfs.Space, error) { return s.config.FS.GetSpace(s.config.Directory) }
 
 // IsDiskHung reports whether a probe or a read has been waiting for diskTimeoutSeconds. A disk that only refuses writes is not hung.
 func (s *Store) IsDiskHung() bool {

@@ -2,11 +2,9 @@ package store_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,23 +61,5 @@ func TestBacklogOfManyExtentsStaysWithinTheMemory(t *testing.T) {
 			err = fmt.Errorf("the backlog exceeds the memory: %d bytes of %d", backlogBytes, loadBudgetBytes)
 		}
 		knownbug.ExpectFailure(t, "the backlog exceeds the memory", err)
-	})
-}
-
-func TestCopyWhoseReadsHangIsReportedAsDamaged(t *testing.T) {
-	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
-		f := newSealedFixture(t, random, 40)
-		advanceTime(time.Minute)
-		var monitor sync.WaitGroup
-		t.Cleanup(monitor.Wait)
-		monitor.Go(func() { f.MonitorDisk(t.Context(), directory) })
-		blockedCount := blockReads(t, f.fs, ".segment")
-		advanceTime(storetest.SmallPolicy.ScrubInterval + 5*time.Minute)
-		require.Positive(t, blockedCount.Load())
-		var err error
-		if len(f.damaged) == 0 {
-			err = errors.New("the copy counts as healthy although a read has been pending for minutes")
-		}
-		knownbug.ExpectFailure(t, "counts as healthy", err)
 	})
 }

@@ -58,7 +58,7 @@ func (r *replica) listMergeableRunsLocked() (runs [][]*part) {
 }
 
 // planMergeLocked returns the next merge, or nil. isBlocked means that there is one, which lacks a slot or disk space.
-func (r *replica) planMergeLocked(now time.Time, getFreeBytes func() int64) (_ *task, isBlocked bool) {
+func (r *replica) planMergeLocked(now time.Time, freeBytes int64) (_ *task, isBlocked bool) {
 	s := r.store
 	goal := r.getMergeGoalLocked(now)
 	for _, run := range r.listMergeableRunsLocked() {
@@ -68,9 +68,9 @@ func (r *replica) planMergeLocked(now time.Time, getFreeBytes func() int64) (_ *
 		}
 		policy := s.config.Policy
 		plan := policy.planMerge(sizes, goal)
-		if plan.persist && sumSizes(sizes[plan.start:plan.end]).byteCount > getFreeBytes() {
-			policy.MergeBytes, isBlocked = int(getFreeBytes()), true
-			if plan = policy.planMerge(sizes, goal); sumSizes(sizes[plan.start:plan.end]).byteCount > getFreeBytes() {
+		if plan.persist && sumSizes(sizes[plan.start:plan.end]).byteCount > freeBytes {
+			policy.MergeBytes, isBlocked = int(freeBytes), true
+			if plan = policy.planMerge(sizes, goal); sumSizes(sizes[plan.start:plan.end]).byteCount > freeBytes {
 				continue
 			}
 		}

@@ -39,6 +39,8 @@ type replica struct {
 	// logWriteStart is when the running write to the log began, or nil. The last one took logWriteNanoseconds.
 	logWriteStart       atomic.Pointer[time.Time]
 	logWriteNanoseconds atomic.Int64
+	// hungReads announces that a read of the copy is hung.
+	hungReads broadcast
 
 	mu sync.Mutex
 	contents

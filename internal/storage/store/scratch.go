@@ -61,7 +61,14 @@ func (s *Store) writeScratchFile(owner *pagecache.Owner, usage *diskUsage, encod
 // checkScratchSpace fails unless the disk has room for byteCount beside its reserve.
 func checkScratchSpace(fs vfs.FS, directory string, byteCount int64) error {
 	space, err := fs.GetSpace(directory)
-	if reserveBytes := min(space.TotalBytes/scratchReserveDivisor, maxScratchReserveBytes); err == nil && space.FreeBytes-byteCount < reserveBytes {
+	if err != nil {
+		return nil //nolint:nilerr // An unknown size restricts nothing.
+	}
+	return checkScratchReserve(space, byteCount)
+}
+
+func checkScratchReserve(space vfs.Space, byteCount int64) error {
+	if reserveBytes := min(space.TotalBytes/scratchReserveDivisor, maxScratchReserveBytes); space.FreeBytes-byteCount < reserveBytes {
 		return errcode.New(errcode.ScratchFull, "the work exceeds the memory, and the disk has only %d free bytes, of which %d are kept for new records", space.FreeBytes, reserveBytes)
 	}
 	return nil
@@ -110,8 +117,12 @@ type scratchWriter struct {
 	file   vfs.File
 }
 
+func (w *scratchWriter) beginCall(operation string, byteCount int) *vfs.PendingCall {
+	return w.stalls.BeginCall(vfs.Call{Operation: operation, Name: w.name, ByteCount: int64(byteCount), IsForeground: true})
+}
+
 func (w *scratchWriter) createFile() (err error) {
-	defer w.stalls.BeginCall()()
+	defer w.beginCall("creation", 0).End()
 	if err := w.checkSpace(0); err != nil {
 		return err
 	}
@@ -121,7 +132,7 @@ func (w *scratchWriter) createFile() (err error) {
 }
 
 func (w *scratchWriter) Write(data []byte) (int, error) {
-	defer w.stalls.BeginCall()()
+	defer w.beginCall("write", len(data)).End()
 	return w.spaceCheckingWriter.Write(data)
 }
 

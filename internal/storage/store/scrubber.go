@@ -61,10 +61,12 @@ func (r *replica) scrubFiles(ctx context.Context, isSelected func(FileID) bool, 
 			continue
 		}
 		// A file that compaction has replaced meanwhile is not damaged. Its successor can have the same name, so it is tried twice.
-		err := r.scrubFile(ctx, id, pace)
-		if err != nil {
-			err = r.nameLock.runLocked(ctx, func() error { return r.scrubFile(ctx, id, nil) })
-		}
+		err := r.runUnlessReadsHang(ctx, func(ctx context.Context) error {
+			if r.scrubFile(ctx, id, pace) == nil {
+				return nil
+			}
+			return r.nameLock.runLocked(ctx, func() error { return r.scrubFile(ctx, id, nil) })
+		})
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

@@ -52,8 +52,17 @@ type Stats struct {
 	ThrottledSeconds float64
 }
 
-// GetStats returns the current totals.
+// GetStats returns the current totals. It reads the disk unless that IsDiskFailing.
 func (s *Store) GetStats() Stats {
+	stats := s.GetStatsFromMemory()
+	if !s.IsDiskFailing() {
+		stats.QuarantinedBytes = s.measureQuarantinedFiles()
+	}
+	return stats
+}
+
+// GetStatsFromMemory is GetStats without QuarantinedBytes. It never waits for the disk.
+func (s *Store) GetStatsFromMemory() Stats {
 	stats := Stats{
 		BacklogBytes: s.backlogBytes.Load(), HeapBytes: s.heapBytes.Load(), Cache: s.cache.GetStats(),
 		WrittenLogBytes: s.counters.logBytes.Load(), WrittenSegmentBytes: s.counters.segmentBytes.Load(),
@@ -80,7 +89,6 @@ func (s *Store) GetStats() Stats {
 			}
 		})
 	}
-	stats.QuarantinedBytes = s.measureQuarantinedFiles()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	stats.PendingCompactionCount = len(s.pending)

@@ -52,7 +52,7 @@ type Store struct {
 	// diskErrors tells MonitorDisk that a read or a write has failed.
 	diskErrors                    wakeup.Signal
 	isDiskFailing, isProbeBlocked atomic.Bool
-	// stalls times the calls that a query may wait for: all reads, and the writes of scratch files.
+	// stalls times every call on the disk. A query may wait for all reads, and for the writes of scratch files.
 	stalls *vfs.StallMonitor
 	// progress announces the end of each task to waiting queries and writers.
 	progress   broadcast
@@ -86,7 +86,7 @@ type Store struct {
 // their segments, after it has converted the segment files of release 0.1.0. Recovered copies refuse appends, because a restart seals their extents.
 func Open(config Config) (*Store, error) {
 	stalls := new(vfs.StallMonitor)
-	config.FS = stalls.MonitorReads(config.FS)
+	config.FS = stalls.MonitorCalls(config.FS)
 	config = config.applyDefaults()
 	storedFiles := newTokenFS(config.FS)
 	files := newIndexedFS(storedFiles)

@@ -30,6 +30,9 @@ func (s *Store) repairCopy(ctx context.Context, batches snapshot.BatchRange, sou
 		return err
 	}
 	return s.changeCopy(ctx, batches.GetIdentity(), func(r *replica) error {
+		if err := r.checkHungReads(); err != nil {
+			return err
+		}
 		_ = r.seal(batches.End)                                               // It stops appends. Whether the copy is complete is decided below.
 		if err := s.config.FS.MakeDirectory(s.config.Directory); err != nil { // It may have been deleted with the files.
 			return s.classifyWriteError(err)

@@ -176,12 +176,14 @@ func (s *Store) classifyWriteError(err error) error {
 
 const freeSpaceDivisor = 2
 
-// getFreeBytes returns the space that a new segment may take: half of what is free,
-// so that it does not make an append fail. An unknown size restricts nothing.
-func (s *Store) getFreeBytes() int64 {
-	space, err := s.config.FS.GetSpace(s.config.Directory)
+// measureSpace returns an unlimited disk if its size is unknown, which thus restricts nothing.
+func (s *Store) measureSpace() vfs.Space {
+	space, err := s.GetSpace()
 	if err != nil {
-		return 1 << 60
+		return vfs.Space{FreeBytes: 1 << 61}
 	}
-	return space.FreeBytes / freeSpaceDivisor
+	return space
 }
+
+// getFreeBytes returns the space that a new segment may take: half of what is free, so that it does not make an append fail.
+func (s *Store) getFreeBytes() int64 { return s.measureSpace().FreeBytes / freeSpaceDivisor }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,7 +14,6 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // spaceHookFS calls onGetSpace before each GetSpace.
@@ -54,9 +52,6 @@ func TestHungStatfsDoesNotBlockTheHeartbeat(t *testing.T) {
 		synctest.Wait()
 		observed.Store(s.listReplicas()[0])
 		time.Sleep(10 * time.Minute) // The idle copy is merged into a file.
-		if wasLocked.Load() {
-			err = errors.New("the compactor calls GetSpace under the mutex of a replica")
-		}
-		knownbug.ExpectFailure(t, "under the mutex", err)
+		require.False(t, wasLocked.Load(), "the compactor calls GetSpace under the mutex of a replica")
 	})
 }

@@ -1,0 +1,45 @@
+package consensus
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+)
+
+func TestReadOfTheStateDoesNotBlockTheStallDetector(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		_, followers := c.waitForLeader()
+		node := followers[0].node
+		c.readCommands(followers[0])
+		hang, resume := context.WithCancel(c.t.Context())
+		defer resume()
+		go func() {
+			_ = node.View(func(kv.Reader) {
+				defer node.config.Stalls.BeginCall(vfs.Call{Operation: "read", Name: "000007.sst"}).End()
+				<-hang.Done()
+			})
+		}()
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(c.t, node.WaitForBarrier(ctx), context.DeadlineExceeded)
+
+		require.Equal(c.t, errcode.CatalogUnavailable, errcode.Get(node.View(func(kv.Reader) {})))
+		status := node.GetStatus()
+		require.Equal(c.t, Recovering, status.Role)
+		require.Contains(c.t, status.Reason, "000007.sst")
+		require.Zero(c.t, status.Leader)
+		require.NotZero(c.t, status.DiskFaultTime)
+
+		resume()
+		time.Sleep(2 * time.Second)
+		c.checkConvergence()
+	})
+}
