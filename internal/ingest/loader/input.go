@@ -122,7 +122,7 @@ func openInput(ctx context.Context, path string) (*input, error) {
 	file, name := os.Stdin, standardInputName
 	if path != StandardInput {
 		var err error
-		if file, err = os.Open(path); err != nil {
+		if file, err = openForReading(ctx, path); err != nil {
 			return nil, err
 		}
 		name = path

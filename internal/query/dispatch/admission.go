@@ -8,17 +8,13 @@ import (
 	"time"
 )
 
-const (
-	// An interactive query counts as heavy after heavyAge, and so do the others of its shape while it runs.
-	// Nothing is remembered for longer, or one slow moment would put a cheap shape behind all heavy queries.
-	heavyAge = 500 * time.Millisecond
-	// maxRunningQueries bounds the interactive and heavy queries together, since those that turn out heavy cannot be sent back.
-	maxRunningQueries = 32
-)
+// An interactive query counts as heavy after heavyAge, and so do the others of its shape while it runs.
+// Nothing is remembered for longer, or one slow moment would put a cheap shape behind all heavy queries.
+const heavyAge = 500 * time.Millisecond
 
 // admission decides when the queries of one coordinator start. It guarantees:
 //
-//  1. A query waits only for queries of its own costClass, unless maxRunningQueries are running.
+//  1. A query waits only for queries of its own costClass.
 //     An interactive query does not wait for those of another user who is dominant.
 //  2. A free slot goes to the user with the fewest running queries of the class, and among those
 //     to the one who has waited longest for a start. One user's queries start in order of arrival.
@@ -52,12 +48,14 @@ type admissionTicket struct {
 	admission *admission
 	userName  string
 	user      *userLoad
-	cost      queryCost
 	// waitTime sums the time spent in waitForStart.
 	waitTime time.Duration
 
 	// The admission's mutex guards these. class is the slot that the query holds while isRunning.
+	cost        queryCost
 	isRunning   bool
+	wasEvicted  bool
+	cancelTry   context.CancelCauseFunc
 	arrivalTime time.Time
 	class       costClass
 	started     chan struct{}
@@ -77,7 +75,7 @@ func (a *admission) enqueue(userName string, cost queryCost) (*admissionTicket, 
 	}
 	a.total.ticketCount++
 	user.ticketCount++
-	return &admissionTicket{admission: a, userName: userName, user: user, cost: cost}, nil
+	return &admissionTicket{admission: a, userName: userName, user: user, cost: cost, cancelTry: func(error) {}}, nil
 }
 
 func (a *admission) countQueries() int {
@@ -90,7 +88,7 @@ func (a *admission) countQueries() int {
 func (a *admission) countRunning() int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.total.countNontrivial()
+	return a.total.runningCounts[interactiveCost] + a.total.runningCounts[heavyCost]
 }
 
 func (a *admission) classifyLocked(cost queryCost) costClass {
@@ -100,12 +98,12 @@ func (a *admission) classifyLocked(cost queryCost) costClass {
 	return cost.class
 }
 
-func (l *userLoad) countNontrivial() int {
-	return l.runningCounts[interactiveCost] + l.runningCounts[heavyCost]
-}
-
 // hasFreeSlotLocked takes the result of findDominantLocked.
-func (a *admission) hasFreeSlotLocked(user, dominant *userLoad, class costClass) bool {
+func (a *admission) hasFreeSlotLocked(t *admissionTicket, dominant *userLoad, class costClass) bool {
+	user := t.user
+	if t.wasEvicted { // Otherwise later queries that turn out heavy could starve it.
+		return a.hasHeavyRoomLocked(user)
+	}
 	slotCount, userSlotCount := a.getSlotCountsLocked(user, class)
 	runningCount := a.total.runningCounts[class]
 	// The workers serve the dominant user last, so the others would lose their priority by waiting for its slots. Each side has its own.
@@ -114,8 +112,7 @@ func (a *admission) hasFreeSlotLocked(user, dominant *userLoad, class costClass)
 	} else if class == interactiveCost && dominant != nil {
 		runningCount -= dominant.runningCounts[class]
 	}
-	return runningCount < slotCount && user.runningCounts[class] < userSlotCount &&
-		(class == trivialCost || a.total.countNontrivial() < maxRunningQueries && user.countNontrivial() < getUserShare(maxRunningQueries))
+	return runningCount < slotCount && user.runningCounts[class] < userSlotCount
 }
 
 // findNextLocked returns the index of the waiting query that may start next, or -1.
@@ -123,7 +120,7 @@ func (a *admission) findNextLocked() int {
 	bestIndex, bestCount, dominant := -1, 0, a.findDominantLocked()
 	for index, candidate := range a.waiting {
 		class := a.classifyLocked(candidate.cost)
-		if !a.hasFreeSlotLocked(candidate.user, dominant, class) {
+		if !a.hasFreeSlotLocked(candidate, dominant, class) {
 			continue
 		}
 		runningCount := candidate.user.runningCounts[class]
@@ -157,19 +154,6 @@ func (t *admissionTicket) addRunningLocked(count int) {
 	}
 }
 
-func (t *admissionTicket) reclassifyAsHeavy() {
-	a := t.admission
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if t.isRunning && t.class == interactiveCost {
-		a.adjustSlotsLocked(highLoad)
-		t.addRunningLocked(-1)
-		t.class = heavyCost
-		t.addRunningLocked(1)
-		a.startQueriesLocked()
-	}
-}
-
 // waitForStart returns when the query may run, which it does until finish. Its error says what the query has waited for.
 func (t *admissionTicket) waitForStart(ctx context.Context) error {
 	a, arrivalTime := t.admission, time.Now()
@@ -186,7 +170,7 @@ func (t *admissionTicket) waitForStart(ctx context.Context) error {
 	t.waitTime += time.Since(arrivalTime)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if t.isRunning {
+	if !slices.Contains(a.waiting, t) {
 		return nil
 	}
 	a.waiting = slices.DeleteFunc(a.waiting, func(other *admissionTicket) bool { return other == t })
@@ -195,12 +179,16 @@ func (t *admissionTicket) waitForStart(ctx context.Context) error {
 		class, a.total.runningCounts[class], t.user.runningCounts[class], ctx.Err())
 }
 
-// finish frees the slot of a running query.
+// finish frees the slot of a query that has started, unless an eviction has done so.
 func (t *admissionTicket) finish(load clusterLoad) {
 	a := t.admission
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	t.ageTimer.Stop()
+	t.cancelTry(nil)
+	if !t.isRunning {
+		return
+	}
 	if t.class == interactiveCost {
 		a.adjustSlotsLocked(load)
 	}

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -110,9 +111,14 @@ func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.
 		if isAdmitted {
 			q.request.reportState(Running)
 			var reply *driver.Reply
-			reply, err = q.runTry(memory.WithReservation(ctx, q.request.ResultMemory))
+			tryContext := ticket.newTryContext(ctx)
+			reply, err = q.runTry(memory.WithReservation(tryContext, q.request.ResultMemory))
 			if ticket.finish(measureLoad(reply)); reply != nil {
 				return reply, nil
+			}
+			if errors.Is(err, context.Canceled) && errors.Is(context.Cause(tryContext), errEvicted) {
+				q.request.reportState(Queued)
+				continue
 			}
 		}
 		q.sharedEvidence.Store(&outageEvidence{q.outage, q.misses})
