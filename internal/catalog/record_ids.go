@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -180,6 +181,25 @@ type IDSource struct {
 	// Replicas has the best copy first.
 	Replicas []rpc.Peer     `cbor:"1,keyasint"`
 	Token    snapshot.Token `cbor:"80,keyasint,omitempty"`
+}
+
+// StreamLeaseTimeout is how long a writer may take to catch up with a stream and send its commit.
+const StreamLeaseTimeout = time.Second
+
+// IDLease names the delay of other commits that an IDListRequest with these fields has asked for.
+type IDLease struct {
+	Definition   schema.DefinitionDigest `cbor:"1,keyasint"`
+	Shard        string                  `cbor:"2,keyasint"`
+	NextPosition Position                `cbor:"3,keyasint"`
+}
+
+// ReleaseIDLeaseProcedure is the procedure of Client.ReleaseIDLease.
+var ReleaseIDLeaseProcedure = leader.Procedure[IDLease, struct{}]{Method: 38}
+
+// ReleaseIDLease tells the leader that the commit of lease will not come. It does nothing if the lease has ended.
+func (c *Client) ReleaseIDLease(ctx context.Context, lease *IDLease) error {
+	_, err := ReleaseIDLeaseProcedure.Call(ctx, c.leader, lease)
+	return err
 }
 
 // ListIDsProcedure is the procedure of Client.ListIDs.

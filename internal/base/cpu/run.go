@@ -63,11 +63,7 @@ func Yield(ctx context.Context) error {
 func Block(ctx context.Context, wait func()) {
 	if job := getJob(ctx); job != nil {
 		job.release()
-		defer func() {
-			if !job.acquire(ctx.Done()) {
-				job.takeCore()
-			}
-		}()
+		defer job.reacquire(ctx)
 	}
 	wait()
 }

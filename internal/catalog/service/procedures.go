@@ -28,6 +28,7 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	streams := &streamLeases{service: s, byKey: map[streamKey]*streamLease{}}
 	catalog.CommitProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, streams.commitGroup)
 	catalog.ListIDsProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, streams.listIDs)
+	catalog.ReleaseIDLeaseProcedure.Handle(mux, s.LocateLeader, streams.releaseIDLease)
 	catalog.FindPurgedIDsProcedure.Handle(mux, s.LocateLeader, s.findPurgedIDs)
 	catalog.CheckBatchesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.checkBatches)
 	catalog.CreateTableProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.createTable)

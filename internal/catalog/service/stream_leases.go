@@ -12,9 +12,6 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
-// streamLeaseTimeout is how long a writer may take to catch up with a stream and send its commit.
-const streamLeaseTimeout = time.Second
-
 type streamKey struct {
 	definition schema.DefinitionDigest
 	stream     string
@@ -66,7 +63,7 @@ func (l *streamLeases) acquire(ctx context.Context, key streamKey, holder catalo
 		l.removeUserLocked(key)
 		return err
 	}
-	lease.holder, lease.expiry = holder, time.AfterFunc(streamLeaseTimeout, func() { l.release(key, holder) })
+	lease.holder, lease.expiry = holder, time.AfterFunc(catalog.StreamLeaseTimeout, func() { l.release(key, holder) })
 	return nil
 }
 
@@ -108,4 +105,11 @@ func (l *streamLeases) listIDs(ctx context.Context, request *catalog.IDListReque
 		}
 	}
 	return readLatest(ctx, l.service, func(store kv.Reader) (*catalog.IDListing, error) { return l.service.machine.ListIDs(store, request) })
+}
+
+func (l *streamLeases) releaseIDLease(_ context.Context, lease *catalog.IDLease) (*struct{}, error) {
+	if lease.NextPosition != 0 {
+		l.release(streamKey{definition: lease.Definition, stream: catalog.GetIDStream(lease.Shard)}, lease.NextPosition)
+	}
+	return &struct{}{}, nil
 }

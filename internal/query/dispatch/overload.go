@@ -53,7 +53,12 @@ func (a *admission) isDominant(userName string) bool {
 
 // isDominantLocked accepts a nil user.
 func (a *admission) isDominantLocked(user *userLoad) bool {
-	return user != nil && user.ticketCount > minInteractiveSlots && 3*user.ticketCount > 2*a.total.ticketCount
+	return user != nil && IsDominantShare(user.ticketCount, a.total.ticketCount)
+}
+
+// IsDominantShare reports whether a user with userCount of totalCount queries is dominant.
+func IsDominantShare(userCount, totalCount int) bool {
+	return userCount > minInteractiveSlots && 3*userCount > 2*totalCount
 }
 
 // findDominantLocked returns nil if no user is dominant.

@@ -29,6 +29,9 @@ func NewRowCheck(ctx context.Context, table *schema.Table, vectors []*batch.Vect
 			columns = append(columns, checked)
 		}
 	}
+	if ctx.Err() != nil { // It may have interrupted the compilation of a column.
+		return func() (badValue, err error) { return nil, ctx.Err() }
+	}
 	row := make([]expression.Datum, table.GetMaxColumnID())
 	return func() (badValue, err error) {
 		for _, column := range columns {
@@ -47,7 +50,7 @@ func compileColumn(ctx context.Context, table *schema.Table, column schema.Colum
 	if column.GeneratedAs == "" {
 		return nil
 	}
-	node, err := sql.BindGeneration(table, column)
+	node, err := sql.BindGeneration(ctx, table, column)
 	if err != nil {
 		return nil
 	}

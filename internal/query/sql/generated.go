@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -16,18 +18,20 @@ import (
 
 // BindGeneration returns the expression of a generated column of table. Its inputs are column IDs.
 // The catalog stores the SQL text, which is the format least likely to change between releases.
-func BindGeneration(table *schema.Table, column schema.Column) (*expression.Node, error) {
-	return bindGenerationIn(Environment{}, table, column)
+//
+// It reserves no memory, which CheckGeneration has done once. So an error is one of the expression, unless ctx has ended.
+func BindGeneration(ctx context.Context, table *schema.Table, column schema.Column) (*expression.Node, error) {
+	return bindGenerationIn(memory.WithReservation(ctx, nil), Environment{}, table, column)
 }
 
 // CheckGenerationLiterals returns an error if a generated column has a time literal whose value
 // in the request's zone, or at the current time, is not the one that BindGeneration reads: in UTC and without a clock.
-func CheckGenerationLiterals(table *schema.Table, column schema.Column, zone calendar.Zone, now time.Time) error {
+func CheckGenerationLiterals(ctx context.Context, table *schema.Table, column schema.Column, zone calendar.Zone, now time.Time) error {
 	if column.GeneratedAs == "" {
 		return nil
 	}
-	stored, storedErr := BindGeneration(table, column)
-	requested, err := bindGenerationIn(Environment{Zone: zone, Now: now}, table, column)
+	stored, storedErr := BindGeneration(ctx, table, column)
+	requested, err := bindGenerationIn(ctx, Environment{Zone: zone, Now: now}, table, column)
 	if err = cmp.Or(storedErr, err); err != nil || stored.Equal(requested) {
 		return err
 	}
@@ -35,9 +39,10 @@ func CheckGenerationLiterals(table *schema.Table, column schema.Column, zone cal
 		"write it with an offset or a zone, as in '2026-02-01 00:00 America/New_York'", column.Name)
 }
 
-func bindGenerationIn(environment Environment, table *schema.Table, column schema.Column) (*expression.Node, error) {
+func bindGenerationIn(ctx context.Context, environment Environment, table *schema.Table, column schema.Column) (*expression.Node, error) {
 	node, err := syntax.ParseExpression(column.GeneratedAs)
-	b := newBinder(context.Background(), environment)
+	b := newBinder(ctx, environment)
+	defer b.ReleaseConstants()
 	// Workers bind the expression without a session, so the zone of this one must not make a name valid.
 	if b.AcceptedFixedOffset = ""; column.AcceptsFixedOffsets {
 		b.AcceptedFixedOffset = expression.AnyFixedOffset
@@ -72,7 +77,7 @@ func isAssignable(node *expression.Node, columnType value.Type) bool {
 }
 
 // CheckGeneration returns an error if column is generated, but cannot be computed from the other columns of table.
-func CheckGeneration(table *schema.Table, column schema.Column) error {
+func CheckGeneration(ctx context.Context, table *schema.Table, column schema.Column) error {
 	if column.GeneratedAs == "" {
 		return nil
 	}
@@ -84,8 +89,25 @@ func CheckGeneration(table *schema.Table, column schema.Column) error {
 	if timeColumn, found := table.FindTimeColumn(); column.Type == value.Timestamp && (!found || timeColumn.Name == column.Name) {
 		return newUnsupportedError("generated column %q is not supported as the table's time column, which is its first timestamptz column", column.Name)
 	}
-	_, err := BindGeneration(table, column)
+	_, err := bindGenerationIn(ctx, Environment{}, table, column)
 	return err
+}
+
+// parserCheckTimeout bounds the checks of generated columns in one text. The parser has no request's timeout,
+// and checks them only to give an error its position: the execution repeats the check.
+const parserCheckTimeout = 100 * time.Millisecond
+
+// newParserCheck returns CheckGeneration for the parser of one text.
+func newParserCheck() func(*schema.Table, schema.Column) error {
+	deadline := sync.OnceValue(func() time.Time { return time.Now().Add(parserCheckTimeout) })
+	return func(table *schema.Table, column schema.Column) error {
+		ctx, cancel := context.WithDeadline(context.Background(), deadline())
+		defer cancel()
+		if err := CheckGeneration(ctx, table, column); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	}
 }
 
 // newPlanner returns a planner that completes query, which reads table.
@@ -95,9 +117,10 @@ func (b *binder) newPlanner(table *schema.Table, query *plan.Query) *planner {
 		if column.GeneratedAs == "" {
 			continue
 		}
-		if generation, err := BindGeneration(table, column); err == nil {
+		if generation, err := BindGeneration(b.ctx, table, column); err == nil {
 			p.generations[column.ID] = generation
 		}
+		b.Fail(b.ctx.Err())
 	}
 	return p
 }
@@ -108,7 +131,7 @@ func (p *planner) getGeneration(column schema.Column) *expression.Node {
 	if generation := p.generations[column.ID]; generation != nil {
 		return generation
 	}
-	_, err := BindGeneration(p.Table, column)
+	_, err := BindGeneration(p.ctx, p.Table, column)
 	p.Fail(fmt.Errorf("%w; an earlier release accepted this expression, so add a column with a valid one and query that", err))
 	return expression.NewNull(column.Type)
 }

@@ -22,7 +22,7 @@ func newGeneratingTable(t *testing.T, generation string) *schema.Table {
 func TestStoredPerlPatternsKeepWorking(t *testing.T) {
 	for _, pattern := range []string{`[\w-.]+`, `\x{61}.{1,300}`, `[[:^space:]]{3}$`, `^*a-b`, `[a-c-e]+`, `a{1|a-b`} {
 		table := newGeneratingTable(t, "substring(url FROM '"+pattern+"')")
-		generation, err := BindGeneration(table, table.Columns[1])
+		generation, err := BindGeneration(t.Context(), table, table.Columns[1])
 		require.NoError(t, err)
 		program, err := expression.Compile(generation)
 		require.NoError(t, err)
@@ -73,7 +73,7 @@ func TestMigratedColumnBreaksTiesAtItsPosition(t *testing.T) {
 func TestMigratedColumnUsesTheCorrectedFunctions(t *testing.T) {
 	evaluate := func(text, url string) (value.Value, error) {
 		table := newGeneratingTable(t, text)
-		generation, err := BindGeneration(table, table.Columns[1])
+		generation, err := BindGeneration(t.Context(), table, table.Columns[1])
 		require.NoError(t, err)
 		program, err := expression.Compile(generation)
 		require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -22,28 +23,35 @@ type RowCondition struct {
 
 // BindRowCondition returns the condition that text states on table, or nil if it is always true.
 // Nothing that a request can set affects its meaning: its literals are read in UTC.
-func BindRowCondition(table *schema.Table, text string) (*RowCondition, error) {
-	return bindRowConditionAt(time.Time{}, table, text)
+func BindRowCondition(ctx context.Context, table *schema.Table, text string) (*RowCondition, error) {
+	return bindRowConditionAt(ctx, time.Time{}, table, text)
 }
 
 // CheckRowConditionLiterals returns an error if a valid condition has a literal that depends on the clock, such as 'today'.
-func CheckRowConditionLiterals(table *schema.Table, text string, now time.Time) error {
-	stored, _ := BindRowCondition(table, text)
-	current, err := bindRowConditionAt(now, table, text)
+func CheckRowConditionLiterals(ctx context.Context, table *schema.Table, text string, now time.Time) error {
+	stored, err := BindRowCondition(ctx, table, text)
+	if err != nil {
+		return err
+	}
+	current, err := bindRowConditionAt(ctx, now, table, text)
+	if err != nil && (ctx.Err() != nil || errcode.Get(err) == errcode.Overloaded) {
+		return err
+	}
 	if err == nil && (stored == nil) == (current == nil) && (stored == nil || stored.node.Equal(current.node)) {
 		return nil
 	}
 	return newUnsupportedError("a time literal that depends on the clock is not supported in a row condition")
 }
 
-func bindRowConditionAt(now time.Time, table *schema.Table, text string) (*RowCondition, error) {
+func bindRowConditionAt(ctx context.Context, now time.Time, table *schema.Table, text string) (*RowCondition, error) {
 	written, err := syntax.ParseExpression(text)
 	if err != nil {
 		return nil, err
 	} else if containsWrittenNode(written, func(node *syntax.Node) bool { return node.Kind == syntax.Subquery }) {
 		return nil, newUnsupportedError("a subquery is not supported in a row condition: list its values")
 	}
-	b := newBinder(context.Background(), Environment{Now: now})
+	b := newBinder(ctx, Environment{Now: now})
+	defer b.ReleaseConstants()
 	b.tables[table.ID] = &Table{Schema: table}
 	node := (&scope{binder: b, source: newTableRelation(table), clause: "a row condition"}).bindCondition(written)
 	switch {

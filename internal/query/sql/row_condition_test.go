@@ -32,7 +32,7 @@ func (m tableMap) FindRelation(_ context.Context, name string) (*Table, *schema.
 
 // newRestrictedTable returns a table whose manifest counts recordCount records.
 func newRestrictedTable(t *testing.T, definition *schema.Table, conditionText string, recordCount int) *Table {
-	condition, err := BindRowCondition(definition, conditionText)
+	condition, err := BindRowCondition(t.Context(), definition, conditionText)
 	require.NoError(t, err)
 	return &Table{Schema: definition, RowCondition: condition, Manifest: &snapshot.Manifest{Extents: []*snapshot.Extent{{RecordCount: uint64(recordCount)}}}}
 }
@@ -158,9 +158,9 @@ func TestUnsafeRowConditionIsRefused(t *testing.T) {
 		"url = current_setting('search_path')":  "current_setting",
 		"row_number() OVER (ORDER BY size) < 5": "a row condition",
 	} {
-		_, err := BindRowCondition(testTable, text)
+		_, err := BindRowCondition(t.Context(), testTable, text)
 		require.ErrorContains(t, err, expected, text)
 	}
-	require.ErrorContains(t, CheckRowConditionLiterals(testTable, "ts >= 'today'", time.Now()), "clock")
-	require.NoError(t, CheckRowConditionLiterals(testTable, "ts >= '2021-09-05'", time.Now()))
+	require.ErrorContains(t, CheckRowConditionLiterals(t.Context(), testTable, "ts >= 'today'", time.Now()), "clock")
+	require.NoError(t, CheckRowConditionLiterals(t.Context(), testTable, "ts >= '2021-09-05'", time.Now()))
 }

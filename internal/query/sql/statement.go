@@ -28,7 +28,7 @@ func Parse(text string) (syntax.Statement, error) {
 }
 
 // ParseAll parses any number of statements separated by semicolons.
-func ParseAll(text string) ([]syntax.Parsed, error) { return syntax.ParseAll(text, CheckGeneration) }
+func ParseAll(text string) ([]syntax.Parsed, error) { return syntax.ParseAll(text, newParserCheck()) }
 
 // MaxTextBytes is the largest text that Parse and ParseAll accept.
 const MaxTextBytes = syntax.MaxTextBytes

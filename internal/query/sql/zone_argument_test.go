@@ -33,10 +33,10 @@ func TestFixedOffsetIsAZoneArgumentOnlyIfTheSessionHasIt(t *testing.T) {
 
 func TestOnlyAnExistingGeneratedColumnMayHaveAFixedOffset(t *testing.T) {
 	column := schema.Column{Name: "local_time", Type: value.LocalTimestamp, GeneratedAs: "ts AT TIME ZONE 'GMT+02:00'", AcceptsFixedOffsets: true}
-	_, err := BindGeneration(testTable, column)
+	_, err := BindGeneration(t.Context(), testTable, column)
 	require.NoError(t, err)
 	column.AcceptsFixedOffsets = false
-	_, err = BindGeneration(testTable, column)
+	_, err = BindGeneration(t.Context(), testTable, column)
 	require.ErrorContains(t, err, "is ambiguous")
 }
 
@@ -84,7 +84,7 @@ func TestOnlyAnExistingGeneratedColumnMayReadAFixedOffset(t *testing.T) {
 	} {
 		column := schema.Column{Name: "is_equal", Type: value.Boolean, GeneratedAs: instant + " = '2021-09-05 02:00Z'", AcceptsFixedOffsets: true}
 		evaluateColumn := func() (value.Value, error) {
-			generation, err := BindGeneration(testTable, column)
+			generation, err := BindGeneration(t.Context(), testTable, column)
 			if err != nil {
 				return value.Value{}, err
 			}

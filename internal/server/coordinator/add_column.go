@@ -35,10 +35,7 @@ func (c *Coordinator) checkGeneratedColumn(ctx context.Context, request *Request
 	if err != nil {
 		return nil, 0, err
 	}
-	if err := sql.CheckGeneration(table.Schema, statement.Column); err != nil {
-		return nil, 0, err
-	}
-	if err := sql.CheckGenerationLiterals(table.Schema, statement.Column, request.Zone, c.catalog.GetTime()); err != nil {
+	if err := c.checkGeneration(ctx, request, table.Schema, statement.Column); err != nil {
 		return nil, 0, err
 	}
 	if _, exists := table.Schema.FindColumn(statement.Column.Name); exists {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/service"
@@ -53,7 +54,7 @@ func (c *snapshotCatalog) open(ctx context.Context, id snapshot.ID, firstName st
 		view, err := c.service.AcquireView(ctx, firstName, 0) // It takes another snapshot if retention has overtaken the first.
 		if err == nil {
 			c.snapshot = view.Snapshot
-			_, err = c.addTable(view, grant)
+			_, err = c.addTable(ctx, view, grant)
 		}
 		if errcode.Get(err) != errcode.NotFound {
 			return err
@@ -73,6 +74,8 @@ func (c *snapshotCatalog) FindRelation(ctx context.Context, name string) (*sql.T
 	if index := slices.IndexFunc(c.views, func(view *schema.View) bool { return view.Name == name }); index >= 0 {
 		return nil, c.views[index], nil
 	}
+	ctx, resume := cpu.Suspend(ctx)
+	defer resume()
 	grant, err := c.restriction.FindGrant(name)
 	if err == nil && !c.isNew {
 		err = c.current.checkGrant(ctx, name)
@@ -84,7 +87,7 @@ func (c *snapshotCatalog) FindRelation(ctx context.Context, name string) (*sql.T
 	if err != nil {
 		return nil, nil, explainMissingTable(grant, err)
 	} else if relation.SQLView == nil {
-		table, err := c.addTable(relation.Table, grant)
+		table, err := c.addTable(ctx, relation.Table, grant)
 		return table, nil, err
 	} else if err := c.checkView(ctx, relation.SQLView); err != nil {
 		return nil, nil, err
@@ -123,9 +126,9 @@ func (c *snapshotCatalog) getTable(id schema.TableID) *queriedTable {
 }
 
 // addTable is the only way for a table to reach a statement's plans. It releases view after an error.
-func (c *snapshotCatalog) addTable(view *service.View, grant *auth.TableGrant) (_ *sql.Table, err error) {
+func (c *snapshotCatalog) addTable(ctx context.Context, view *service.View, grant *auth.TableGrant) (_ *sql.Table, err error) {
 	table := &queriedTable{view: view}
-	if table.RowCondition, err = applyGrant(grant, view.Table.Schema); err != nil {
+	if table.RowCondition, err = applyGrant(ctx, grant, view.Table.Schema); err != nil {
 		view.Release()
 		return nil, err
 	}
@@ -195,13 +198,15 @@ type currentCatalog struct {
 
 // FindRelation implements sql.Catalog.
 func (c currentCatalog) FindRelation(ctx context.Context, name string) (*sql.Table, *schema.View, error) {
+	ctx, resume := cpu.Suspend(ctx)
+	defer resume()
 	grant, err := c.restriction.FindGrant(name)
 	if err != nil {
 		return nil, nil, err
 	}
 	table, err := c.service.GetTable(ctx, name)
 	if err == nil {
-		condition, err := applyGrant(grant, table.Schema)
+		condition, err := applyGrant(ctx, grant, table.Schema)
 		return &sql.Table{Schema: table.Schema, RowCondition: condition}, nil, err
 	} else if code := errcode.Get(err); code != errcode.NotFound && code != errcode.InvalidInput {
 		return nil, nil, err
@@ -222,6 +227,8 @@ func (c *Coordinator) OpenCatalog(ctx context.Context, request *Request, stateme
 	if request.Snapshot == "" || statement == nil {
 		return c.getCurrentCatalog(request), func() {}, nil
 	}
+	ctx, resume := cpu.Suspend(ctx)
+	defer resume()
 	execution, err := c.startSelect(ctx, request, statement)
 	if err != nil {
 		return nil, nil, err

@@ -38,6 +38,8 @@ func (e *selectExecution) checkWithColumns(ctx context.Context, statement *sql.S
 	environment := e.environment
 	environment.RunSubquery = nil
 	e.firstTable.setColumnCount(columnCount)
-	_, _, err = sql.Describe(memory.WithReservation(ctx, reservation), statement, environment)
-	return err
+	return e.coordinator.cores.compute(memory.WithReservation(ctx, reservation), e.request.User, func(ctx context.Context) error {
+		_, _, err := sql.Describe(ctx, statement, environment)
+		return err
+	})
 }

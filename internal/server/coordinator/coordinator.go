@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
@@ -33,6 +34,8 @@ type Config struct {
 	MinTransferEntries int
 	// Memory is the node's budget. Nil is unlimited.
 	Memory *memory.Budget
+	// Cores schedules what statements compute on the coordinator. Nil schedules nothing.
+	Cores *cpu.Scheduler
 	// OnQuery, if set, is called after each query of a table. Either result or err is nil.
 	OnQuery func(result *Result, err error)
 }
@@ -45,6 +48,7 @@ type Coordinator struct {
 	backups    *backup.Manager
 	onQuery    func(*Result, error)
 	memory     *memory.Budget
+	cores      coreShare
 	// stopDispatcher ends the background work of dispatcher, and waits for that.
 	stopDispatcher func()
 	lookups        *sql.LookupCache
@@ -76,6 +80,7 @@ func Start(config Config) (*Coordinator, error) {
 		}),
 		onQuery: config.OnQuery,
 		memory:  config.Memory,
+		cores:   coreShare{cores: config.Cores, jobCounts: map[string]int{}},
 		lookups: sql.NewLookupCache(config.Memory.GetTotalBytes() / lookupMemoryDivisor), transport: members.Transport,
 	}
 	c.activity.ServeReports(config.Mux, catalogService.LocateLeader, catalogService.RenewExportLease)

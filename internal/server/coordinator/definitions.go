@@ -21,7 +21,7 @@ func (c *Coordinator) newEnvironment(ctx context.Context, request *Request) sql.
 
 func (c *Coordinator) createTable(ctx context.Context, request *Request, statement *sql.CreateTable) error {
 	for _, column := range statement.Columns {
-		if err := sql.CheckGenerationLiterals(&schema.Table{Columns: statement.Columns}, column, request.Zone, c.catalog.GetTime()); err != nil {
+		if err := c.checkGeneration(ctx, request, &schema.Table{Columns: statement.Columns}, column); err != nil {
 			return err
 		}
 	}
@@ -31,8 +31,26 @@ func (c *Coordinator) createTable(ctx context.Context, request *Request, stateme
 	return err
 }
 
+// checkGeneration returns an error if column is generated, and table cannot have it.
+func (c *Coordinator) checkGeneration(ctx context.Context, request *Request, table *schema.Table, column schema.Column) error {
+	if column.GeneratedAs == "" {
+		return nil
+	}
+	return c.cores.compute(memory.WithReservation(ctx, request.ResultMemory), request.User, func(ctx context.Context) error {
+		if err := sql.CheckGeneration(ctx, table, column); err != nil {
+			return err
+		}
+		return sql.CheckGenerationLiterals(ctx, table, column, request.Zone, c.catalog.GetTime())
+	})
+}
+
 func (c *Coordinator) createView(ctx context.Context, request *Request, statement *sql.CreateView) error {
-	view, err := sql.DefineView(memory.WithReservation(ctx, request.ResultMemory), statement, c.newEnvironment(ctx, request))
+	var view *schema.View
+	environment := c.newEnvironment(ctx, request)
+	err := c.cores.compute(memory.WithReservation(ctx, request.ResultMemory), request.User, func(ctx context.Context) (err error) {
+		view, err = sql.DefineView(ctx, statement, environment)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -50,10 +68,14 @@ func (c *Coordinator) dropColumn(ctx context.Context, statement *sql.DropColumn)
 			continue
 		}
 		// An expression that an earlier release accepted may be invalid now. No query computes it, so it needs no column.
-		_, err := sql.BindGeneration(table.Schema, column)
+		_, err := sql.BindGeneration(ctx, table.Schema, column)
 		reduced := *table.Schema
 		reduced.Columns = slices.DeleteFunc(slices.Clone(reduced.Columns), func(other schema.Column) bool { return other == dropped })
-		if _, reducedErr := sql.BindGeneration(&reduced, column); err == nil && reducedErr != nil {
+		_, reducedErr := sql.BindGeneration(ctx, &reduced, column)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err == nil && reducedErr != nil {
 			return errcode.New(errcode.Conflict, "cannot drop column %q of table %q: the generated column %q depends on it; drop that column first",
 				dropped.Name, table.Schema.Name, column.Name)
 		}

@@ -85,13 +85,22 @@ type Result struct {
 	texts [][]*string
 }
 
+// applyTimeout returns ctx with the request's timeout. After success the caller must call cancel.
+func (r *Request) applyTimeout(ctx context.Context) (_ context.Context, cancel context.CancelFunc, _ error) {
+	if r.Timeout < 0 || r.Timeout > MaxTimeout {
+		return nil, nil, errcode.New(errcode.InvalidInput, "timeout %s is outside [0, %s]", r.Timeout, MaxTimeout)
+	}
+	ctx, cancel = context.WithTimeout(ctx, cmp.Or(r.Timeout, DefaultTimeout))
+	return ctx, cancel, nil
+}
+
 // Execute runs a statement. Canceling ctx stops its work on every node.
 func (c *Coordinator) Execute(ctx context.Context, request *Request) (*Result, error) {
-	if request.Timeout < 0 || request.Timeout > MaxTimeout {
-		return nil, errcode.New(errcode.InvalidInput, "timeout %s is outside [0, %s]", request.Timeout, MaxTimeout)
-	}
 	start := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(request.Timeout, DefaultTimeout))
+	ctx, cancel, err := request.applyTimeout(ctx)
+	if err != nil {
+		return nil, err
+	}
 	defer cancel()
 	if planned := c.findChange(request); planned != nil {
 		return c.executeChange(ctx, request, planned)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/server/auth"
@@ -21,7 +22,7 @@ func (c *Coordinator) BindGrants(ctx context.Context, requested auth.Restriction
 		if view != nil {
 			grant.ID, err = view.ID, checkViewGrant(view, grant, requested)
 		} else {
-			grant, err = c.bindTableGrant(table.Schema, grant)
+			grant, err = c.bindTableGrant(ctx, table.Schema, grant)
 		}
 		if err != nil {
 			return nil, err
@@ -43,15 +44,20 @@ func checkViewGrant(view *schema.View, grant auth.TableGrant, requested auth.Res
 	return nil
 }
 
-func (c *Coordinator) bindTableGrant(table *schema.Table, requested auth.TableGrant) (auth.TableGrant, error) {
+func (c *Coordinator) bindTableGrant(ctx context.Context, table *schema.Table, requested auth.TableGrant) (auth.TableGrant, error) {
 	grant := auth.TableGrant{Name: table.Name, ID: table.ID}
 	if requested.Condition == "" {
 		return grant, nil
 	}
-	condition, err := sql.BindRowCondition(table, requested.Condition)
-	if err == nil {
-		err = sql.CheckRowConditionLiterals(table, requested.Condition, c.catalog.GetTime())
-	}
+	reservation := c.memory.NewReservation(memory.Query, "the constants of a row condition")
+	defer reservation.Release()
+	var condition *sql.RowCondition
+	err := c.cores.compute(memory.WithReservation(ctx, reservation), auth.User{}, func(ctx context.Context) (err error) {
+		if condition, err = sql.BindRowCondition(ctx, table, requested.Condition); err != nil {
+			return err
+		}
+		return sql.CheckRowConditionLiterals(ctx, table, requested.Condition, c.catalog.GetTime())
+	})
 	if err != nil {
 		return grant, fmt.Errorf("the condition of table %q: %w", table.Name, err)
 	} else if condition != nil {
@@ -62,7 +68,7 @@ func (c *Coordinator) bindTableGrant(table *schema.Table, requested auth.TableGr
 
 // applyGrant returns the row condition that grant puts on table, or errcode.Forbidden unless the grant still means what it meant
 // when its token was created. A nil grant is that of an unrestricted token.
-func applyGrant(grant *auth.TableGrant, table *schema.Table) (*sql.RowCondition, error) {
+func applyGrant(ctx context.Context, grant *auth.TableGrant, table *schema.Table) (*sql.RowCondition, error) {
 	if grant == nil {
 		return nil, nil
 	} else if err := grant.CheckID(table.ID); err != nil || grant.Condition == "" {
@@ -75,7 +81,11 @@ func applyGrant(grant *auth.TableGrant, table *schema.Table) (*sql.RowCondition,
 			return other.Name == column.Name && other.ID != column.ID && slices.Contains(grant.Columns, other.ID)
 		})
 	})
-	condition, err := sql.BindRowCondition(&granted, grant.Condition)
+	// The condition has fitted the memory at the token's creation, and a busy node must not make the grant look invalid.
+	condition, err := sql.BindRowCondition(memory.WithReservation(ctx, nil), &granted, grant.Condition)
+	if err != nil && ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	if err != nil || !slices.Equal(condition.ListColumns(), grant.Columns) {
 		return nil, grant.NewInvalidError("a column of its row condition was dropped or replaced")
 	}

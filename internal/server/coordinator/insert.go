@@ -64,7 +64,11 @@ func findInsertedTable(ctx context.Context, statement *sql.Insert, environment s
 func (c *Coordinator) storeRows(
 	ctx context.Context, request *Request, statement *sql.Insert, table *schema.Table, environment sql.Environment,
 ) (catalog.BatchID, error) {
-	records, err := sql.BindInsert(memory.WithReservation(ctx, request.ResultMemory), statement, table, environment)
+	var records *batch.Batch
+	err := c.cores.compute(memory.WithReservation(ctx, request.ResultMemory), request.User, func(ctx context.Context) (err error) {
+		records, err = sql.BindInsert(ctx, statement, table, environment)
+		return err
+	})
 	if err != nil {
 		return catalog.BatchID{}, err
 	}

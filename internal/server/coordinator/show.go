@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/sql"
@@ -22,6 +23,8 @@ var (
 func (c *Coordinator) ListTables(ctx context.Context, restriction auth.Restriction) ([]*schema.Table, error) {
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
+	ctx, resume := cpu.Suspend(ctx)
+	defer resume()
 	tables, err := c.catalog.ListTables(ctx)
 	schemas := make([]*schema.Table, len(tables))
 	for index, table := range tables {

@@ -75,6 +75,14 @@ func (e *postgresExecutor) OpenCatalog(ctx context.Context, request pgwire.Reque
 	}, query)
 }
 
+func (e *postgresExecutor) RunDescription(ctx context.Context, request pgwire.Request, describe func(context.Context) error) error {
+	_, user, err := e.authorize()
+	if err != nil {
+		return err
+	}
+	return e.node.RunDescription(ctx, &coordinator.Request{SQL: request.SQL, Timeout: request.Timeout, User: user}, describe)
+}
+
 func (e *postgresExecutor) Execute(ctx context.Context, request pgwire.Request) (*pgwire.Result, error) {
 	role, user, err := e.authorize()
 	if err != nil {

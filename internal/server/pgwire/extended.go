@@ -168,9 +168,15 @@ func (s *session) describeStatement(ctx context.Context, statement *preparedStat
 	var columns []sql.Column
 	switch parsed := prepared.Statement.(type) {
 	case *sql.Select, *sql.Insert:
-		columns, err = s.describeQuery(ctx, parsed, statement.parameterOIDs)
+		err = s.runDescription(ctx, prepared, func(ctx context.Context) (err error) {
+			columns, err = s.describeQuery(ctx, parsed, statement.parameterOIDs)
+			return err
+		})
 	case *sql.Explain:
-		_, err = s.describeQuery(ctx, parsed.Select, statement.parameterOIDs)
+		err = s.runDescription(ctx, prepared, func(ctx context.Context) error {
+			_, err := s.describeQuery(ctx, parsed.Select, statement.parameterOIDs)
+			return err
+		})
 		columns = newTextResult([]string{"QUERY PLAN"}, nil).Columns
 	case *sql.ShowTables, *sql.ShowColumns, *sql.Show:
 		var result *Result
@@ -183,6 +189,11 @@ func (s *session) describeStatement(ctx context.Context, statement *preparedStat
 	}
 	statement.isDescribed = err == nil
 	return err
+}
+
+// runDescription calls describe, which binds some of parsed, under the session's statement_timeout.
+func (s *session) runDescription(ctx context.Context, parsed sql.Parsed, describe func(context.Context) error) error {
+	return s.executor.RunDescription(ctx, s.settings.newRequest(parsed, nil), describe)
 }
 
 // describeQuery returns the columns of a SELECT, or none for an INSERT, and replaces each undeclared type in parameterOIDs.

@@ -103,7 +103,11 @@ func (s *session) checkParameters(ctx context.Context, portal *portal) (err erro
 	var values [2][]value.Value
 	for index, zoneSettings := range []settings{portal.bindSettings, s.settings} {
 		environment.Zone = zoneSettings.getZone()
-		if values[index], err = sql.EvaluateParameters(memory.WithReservation(ctx, s.memory.results), environment); err != nil {
+		err = s.runDescription(ctx, portal.parsed, func(ctx context.Context) (err error) {
+			values[index], err = sql.EvaluateParameters(memory.WithReservation(ctx, s.memory.results), environment)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}

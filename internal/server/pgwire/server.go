@@ -48,6 +48,8 @@ type Executor interface {
 	RedactError(err error) error
 	// Execute runs a query, a SHOW of tables or columns, or a schema change.
 	Execute(ctx context.Context, request Request) (*Result, error)
+	// RunDescription calls describe, which binds request.SQL without running it, with the timeout and the resources that Execute has.
+	RunDescription(ctx context.Context, request Request, describe func(context.Context) error) error
 	// ListTables returns the current definition of every table and view.
 	ListTables(ctx context.Context) ([]*schema.Table, error)
 	// OpenCatalog returns the tables and views as query, which may be nil, sees them in the snapshot of request. They are valid until release is called.

@@ -57,6 +57,15 @@ func (e *memoryExecutor) Authorize() error {
 
 func (*memoryExecutor) RedactError(err error) error { return err }
 
+func (*memoryExecutor) RunDescription(ctx context.Context, request Request, describe func(context.Context) error) error {
+	if request.Timeout == 0 {
+		return describe(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
+	defer cancel()
+	return describe(ctx)
+}
+
 func (*memoryExecutor) ListTables(context.Context) ([]*schema.Table, error) {
 	return []*schema.Table{testTable}, nil
 }

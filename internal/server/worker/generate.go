@@ -87,7 +87,10 @@ func (w *write) findFailedChecks(ctx context.Context, table *schema.Table, recor
 
 func (w *write) computeVector(ctx context.Context, table *schema.Table, column schema.Column, records *batch.Batch, isRejects bool) (batch.Vector, error) {
 	vector := batch.Vector{Column: column.ID, Type: column.Type.GetStorageType()}
-	node, err := sql.BindGeneration(table, column)
+	node, err := sql.BindGeneration(ctx, table, column)
+	if err != nil && ctx.Err() != nil {
+		return vector, ctx.Err()
+	}
 	if err != nil {
 		return vector, fmt.Errorf("%w: %w", errInvalidGeneration, err)
 	}

@@ -183,30 +183,41 @@ func (c *Claim) CommitGroup(
 	defer s.commitLock.Release(1)
 	for hasMoved := false; ; hasMoved = true {
 		// A call that has returned may still be encoding its group for another coordinator.
-		attempt := *group
-		if err := s.prepareCommit(ctx, &attempt, claims, hasMoved); err != nil {
-			return nil, err
-		}
-		if slices.ContainsFunc(claims, (*Claim).IsBroken) {
-			return &catalog.CommitReply{Status: catalog.Moved}, nil
+		attempt, nextPosition := *group, newPosition()
+		err := s.prepareCommit(ctx, &attempt, claims, nextPosition, hasMoved)
+		if err != nil || slices.ContainsFunc(claims, (*Claim).IsBroken) {
+			s.releaseLease(ctx, claims[0].table, nextPosition)
+			return &catalog.CommitReply{Status: catalog.Moved}, err
 		}
 		reply, err := commit(ctx, &attempt)
-		if err == nil && reply.Status == catalog.Committed {
+		if err != nil {
+			s.releaseLease(ctx, claims[0].table, nextPosition)
+			return nil, err
+		}
+		if reply.Status == catalog.Committed {
 			s.observeCommit(ctx, &attempt, claims)
 		}
-		if err != nil || reply.Status != catalog.Moved {
-			return reply, err
+		if reply.Status != catalog.Moved {
+			return reply, nil
 		}
 	}
 }
 
+// releaseLease ends the lease that checkClaims may have taken, for which the shard's other writers wait. A commit that reaches the leader does so itself.
+func (s *shard) releaseLease(ctx context.Context, table *schema.Table, nextPosition catalog.Position) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), catalog.StreamLeaseTimeout)
+	defer cancel()
+	// After a failure, the lease expires.
+	_ = s.index.config.Catalog.ReleaseIDLease(ctx, &catalog.IDLease{Definition: table.ComputeDigest(), Shard: s.key.name, NextPosition: nextPosition})
+}
+
 // prepareCommit makes group conditional on a position at which the IDs of claims are new, or marks claims as broken.
-func (s *shard) prepareCommit(ctx context.Context, group *catalog.Group, claims []*Claim, hasMoved bool) error {
+func (s *shard) prepareCommit(ctx context.Context, group *catalog.Group, claims []*Claim, nextPosition catalog.Position, hasMoved bool) error {
 	if err := s.stateLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.stateLock.Release(1)
-	nextPosition, column := newPosition(), claims[0].column
+	column := claims[0].column
 	if hasMoved || slices.ContainsFunc(claims, func(claim *Claim) bool { return claim.revision != s.revision }) {
 		if err := s.checkClaims(ctx, claims, nextPosition); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestEqualRecordIDsAtTwoWorkersDoNotBlockTheShard(t *testing.T) {
@@ -34,10 +32,6 @@ func TestEqualRecordIDsAtTwoWorkersDoNotBlockTheShard(t *testing.T) {
 			}
 		}
 		require.Equal(t, pairCount*recordsPerRequest, c.countStoredRecords(tableName))
-		var err error
-		if blockedPairCount > 1 { // The first pair also opens the extents.
-			err = fmt.Errorf("%d of %d pairs of requests wait for the expiry of a lease", blockedPairCount, pairCount)
-		}
-		knownbug.ExpectFailure(t, "wait for the expiry of a lease", err)
+		require.LessOrEqual(t, blockedPairCount, 1, "only the first pair may be slow, since it opens the extents")
 	})
 }
