@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/attachment"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
@@ -105,6 +106,8 @@ func (e *selectExecution) release() {
 // runPlan runs the statement's own plan or that of a subquery.
 func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) (_ [][]value.Value, err error) {
 	defer func() { err = e.request.User.Restriction.RedactError(err) }()
+	ctx, resume := cpu.Suspend(ctx)
+	defer resume()
 	table := e.catalog.getTable(query.Table)
 	if err := table.view.CheckWindow(query.Window); err != nil {
 		return nil, err
@@ -151,7 +154,11 @@ func (e *selectExecution) refreshManifest(ctx context.Context, table *queriedTab
 
 // bindStatement also computes the parts of statement that no worker runs, within the memory of the result.
 func (e *selectExecution) bindStatement(ctx context.Context, statement *sql.Select) (*sql.Bound, error) {
-	bound, err := sql.Bind(memory.WithReservation(ctx, e.request.ResultMemory), statement, e.environment)
+	var bound *sql.Bound
+	err := e.coordinator.cores.compute(memory.WithReservation(ctx, e.request.ResultMemory), e.request.User, func(ctx context.Context) (err error) {
+		bound, err = sql.Bind(ctx, statement, e.environment)
+		return err
+	})
 	if err == nil {
 		e.stats.collectFailedPlan(ctx)
 	}
