@@ -10,13 +10,14 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
 // Limits bounds a writer's memory and the size of its extents.
 type Limits struct {
 	// QueueBytes bounds the encoded batches that a worker has accepted and not yet answered.
 	QueueBytes int64
-	// QueueTimeout is how long Append waits for room in the queue.
+	// QueueTimeout is how long Append waits for room in the queue, and a group for its admission by the replicas.
 	QueueTimeout time.Duration
 	// An extent is sealed once it has ExtentRecords records or ExtentBatches batches.
 	ExtentRecords uint64
@@ -62,6 +63,8 @@ type pendingBatch struct {
 	condition        Condition
 	// reservedBytes is the batch's share of queueMemory.
 	reservedBytes int64
+	// backlogBytes is the decoded size of a batch that its replicas must index, or else 0.
+	backlogBytes int64
 	// ctx is the caller's. A batch whose caller has left is not sent again.
 	ctx context.Context
 	// done is closed once result and err are set.
@@ -122,6 +125,9 @@ func (n *Node) newPendingBatch(ctx context.Context, request *AppendRequest) (*pe
 		Identity:    request.Identity,
 		RecordCount: uint64(request.Batch.RowCount),
 		RawBytes:    request.Batch.GetRawBytes(),
+	}
+	if !store.IsPrebuilt(encoded) {
+		pending.backlogBytes = int64(records.GetMemoryBytes())
 	}
 	timeColumn, _ := request.Table.FindTimeColumn() // No vector has the zero ID.
 	pending.minTime, pending.maxTime = request.Batch.GetTimeRange(timeColumn.ID)

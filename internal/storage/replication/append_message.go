@@ -19,6 +19,14 @@ type appendMessage struct {
 	MergeSource *rpc.Peer `cbor:"4,keyasint,omitempty"`
 }
 
+type appendReply struct {
+	_ struct{} `cbor:",toarray"`
+	// WriteTime is the time that the replica's disk took, without the link and any backpressure.
+	WriteTime time.Duration
+	// RequiresAdmission applies to the writer's next groups for any extent of the replica's worker.
+	RequiresAdmission bool
+}
+
 // encodeAppend puts the batches after the other fields, where a replica can use them without the copy that wire.Unmarshal makes.
 func encodeAppend(message appendMessage) []byte {
 	var writer wire.Writer
@@ -46,7 +54,7 @@ func decodeAppend(request []byte) (*appendMessage, error) {
 }
 
 // handleAppends registers serve for the results of encodeAppend. The transport reserves their memory before it reads them.
-func (n *Node) handleAppends(mux *rpc.Mux, serve func(context.Context, *appendMessage) (*time.Duration, error)) {
+func (n *Node) handleAppends(mux *rpc.Mux, serve func(context.Context, *appendMessage) (*appendReply, error)) {
 	mux.SetRequestReserver(appendProcedure.Method, n.store.ReserveAppend)
 	mux.Handle(appendProcedure.Method, func(ctx context.Context, request []byte) ([]byte, error) {
 		message, err := decodeAppend(request)

@@ -73,9 +73,11 @@ type Node struct {
 	queueMemory *semaphore.Weighted
 	// replicatingBytes is the size of the appends that share the node's link now.
 	replicatingBytes atomic.Int64
-	failures         failureTracker
-	detector         *liveness.Detector
-	repairs          repairTraffic
+	// backloggedWorkers has the snapshot.WorkerID of each replica whose last appendReply required admission.
+	backloggedWorkers sync.Map
+	failures          failureTracker
+	detector          *liveness.Detector
+	repairs           repairTraffic
 	// restoreRequestCount counts the running calls of RunRestoreRequest.
 	restoreRequestCount atomic.Int64
 	// fetchThrottle paces the downloads from all merge sources.

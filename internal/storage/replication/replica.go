@@ -17,15 +17,15 @@ type commitNotice struct {
 	End    snapshot.Sequence
 }
 
-// The procedures of a replica. The lane of an append depends on its size, and its reply is the time that the disk took.
+// The procedures of a replica. The lane of an append depends on its size.
 var (
-	appendProcedure = rpc.Procedure[appendMessage, time.Duration]{Method: 64}
+	appendProcedure = rpc.Procedure[appendMessage, appendReply]{Method: 64}
 	commitProcedure = rpc.Procedure[commitNotice, struct{}]{Method: 66}
 )
 
 // Register adds the replica's procedures to mux.
 func (n *Node) Register(mux *rpc.Mux) {
-	n.handleAppends(mux, func(ctx context.Context, message *appendMessage) (*time.Duration, error) {
+	n.handleAppends(mux, func(ctx context.Context, message *appendMessage) (*appendReply, error) {
 		if err := n.checkDiskReserve(); err != nil {
 			return nil, err
 		}
@@ -34,7 +34,10 @@ func (n *Node) Register(mux *rpc.Mux) {
 			n.store.SetMergeSource(message.Extent, remoteMergeSource{node: n, peer: *source})
 		}
 		_, writeTime := n.store.GetLogWriteTimes(message.Extent)
-		return &writeTime, err
+		return &appendReply{WriteTime: writeTime, RequiresAdmission: n.store.RequiresAdmission()}, err
+	})
+	admitGroupProcedure.Handle(mux, func(ctx context.Context, decodedBytes *int64) (*struct{}, error) {
+		return &struct{}{}, n.store.AdmitGroup(ctx, *decodedBytes)
 	})
 	logWriteTimeProcedure.Handle(mux, func(_ context.Context, extent *snapshot.ExtentID) (*time.Duration, error) {
 		writeTime, _ := n.store.GetLogWriteTimes(*extent)

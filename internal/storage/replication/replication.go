@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
@@ -32,9 +33,8 @@ const (
 
 type appendOutcome struct {
 	replica catalog.Replica
-	// writeTime is the time that the replica's disk took, without the link and any backpressure.
-	writeTime time.Duration
-	err       error
+	reply   appendReply
+	err     error
 }
 
 // replicateGroup makes group durable on every replica, in parallel. The timeouts double
@@ -70,12 +70,12 @@ func (n *Node) replicateGroup(replicas []catalog.Replica, group *store.Group, fa
 			continue
 		}
 		if outcome.err != nil {
-			return n.handleReplicaFailure(group, outcome)
+			return n.handleReplicaFailure(group.Extent, outcome)
 		}
 		waiting = slices.DeleteFunc(waiting, func(replica catalog.Replica) bool { return replica.Worker == outcome.replica.Worker })
 		timeout.Reset((lagTimeout + lagFactor*time.Since(startTime) + transferTime) << failureCount)
 		if len(waiting) == 1 && transferTime >= minWatchedTransferTime {
-			last, diskTimeout := waiting[0], (lagTimeout+lagFactor*outcome.writeTime)<<failureCount
+			last, diskTimeout := waiting[0], (lagTimeout+lagFactor*outcome.reply.WriteTime)<<failureCount
 			n.goroutines.Go(func() {
 				outcomes <- appendOutcome{replica: last, err: n.waitForSlowLogWrite(ctx, last.Peer, group.Extent, diskTimeout)}
 			})
@@ -91,8 +91,13 @@ func (n *Node) sendAppend(ctx context.Context, replica catalog.Replica, lane rpc
 		if err != nil {
 			return err
 		}
-		return wire.Unmarshal(reply, &outcome.writeTime)
+		return wire.Unmarshal(reply, &outcome.reply)
 	})
+	if outcome.reply.RequiresAdmission {
+		n.backloggedWorkers.Store(replica.Worker, struct{}{})
+	} else if outcome.err == nil {
+		n.backloggedWorkers.Delete(replica.Worker)
+	}
 	return outcome
 }
 
@@ -101,18 +106,18 @@ func (n *Node) resendAppend(ctx context.Context, replica catalog.Replica, lane r
 	return n.sendAppend(ctx, replica, lane, request)
 }
 
-func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (isRetryable bool, err error) {
+func (n *Node) handleReplicaFailure(extent snapshot.ExtentID, outcome appendOutcome) (isRetryable bool, err error) {
 	code := errcode.Get(outcome.err)
 	// A conflict comes from a healthy worker that has restarted or sealed its copy.
 	if code != errcode.Conflict {
-		n.failures.recordFailure(outcome.replica, group.Extent, code)
+		n.failures.recordFailure(outcome.replica, extent, code)
 	}
 	// The client receives the error of the writer's own full disk, and may prefer another worker.
 	isRetryable = n.ctx.Err() == nil && code != errcode.Panicked && (code != errcode.DiskUnavailable || outcome.replica.Worker != n.GetWorkerID())
 	if !slices.Contains([]errcode.Code{errcode.DiskUnavailable, errcode.Panicked, errcode.TooLarge, errcode.Overloaded}, code) {
 		code = errcode.ShardUnavailable
 	}
-	return isRetryable, errcode.New(code, "append to extent %d on worker %s: %w", group.Extent, outcome.replica.Peer.Name, outcome.err)
+	return isRetryable, errcode.New(code, "append to extent %d on worker %s: %w", extent, outcome.replica.Peer.Name, outcome.err)
 }
 
 // notifyCommit does not wait, and ignores failures: the next append or query implies the same commit.

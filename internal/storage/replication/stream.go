@@ -96,6 +96,9 @@ func (s *stream) attemptGroup(group []*pendingBatch, failureCount int) (remainin
 	}
 
 	extent := s.extent
+	if isRetryable, err := node.waitForAdmission(extent, batches); err != nil {
+		return group, isRetryable, err
+	}
 	commit.Extent, commit.Start = extent.id, extent.batchCount
 	extent.isAbandoned = true // Until the commit is confirmed.
 	if isRetryable, err := node.replicateGroup(extent.replicas, encodeGroup(commit, extent.token, batches), failureCount); err != nil {

@@ -24,14 +24,19 @@ const (
 func (r *replica) updateBacklogLocked() {
 	byteCount := r.measureBacklog()
 	r.store.backlogBytes.Add(byteCount - r.backlogBytes)
+	r.store.admitWaiters(max(0, r.backlogBytes-byteCount))
 	r.backlogBytes = byteCount
+}
+
+// getUnreadBacklogBytes returns the backlog without readers: every core has a full build, and the next one is being collected.
+func (s *Store) getUnreadBacklogBytes() int64 {
+	return int64(s.config.Resources.CoreCount+1) * int64(s.config.Policy.BuildBytes)
 }
 
 // isThrottledLocked reports whether the copy's writer must wait for indexing.
 func (r *replica) isThrottledLocked(now time.Time) bool {
 	config := &r.store.config
-	// Without readers, every core has a full build, and the next one is being collected.
-	maxBytes := int64(config.Resources.CoreCount+1) * int64(config.Policy.BuildBytes)
+	maxBytes := r.store.getUnreadBacklogBytes()
 	if r.isReadLocked(now) {
 		maxBytes = min(maxBytes, int64(config.Resources.CoreCount)*readBacklogBytes)
 	}

@@ -77,7 +77,7 @@ func (r *replica) planIndexLocked(now time.Time) (_ *task, dueTime time.Time) {
 	if dueTime = records[0].appendTime.Add(r.store.config.Policy.IdleDelay); isShortLoad(records) {
 		dueTime = records[len(records)-1].appendTime.Add(r.store.config.Policy.IdleDelay)
 	}
-	if canGrow && now.Before(dueTime) && !isThrottled && !r.sealed && !r.isReadLocked(now) {
+	if canGrow && now.Before(dueTime) && !isThrottled && !r.sealed && !r.isReadLocked(now) && !r.store.RequiresAdmission() {
 		return nil, dueTime
 	}
 	return r.newIndexTask(records), time.Time{}

@@ -22,7 +22,7 @@ type Group struct {
 // Append makes group durable. The group must start at the end of the copy; a
 // repeated group succeeds without effect. A writer sends a group only after the
 // previous one is committed, so Append implies Commit(group.Extent, group.Start).
-// After errcode.DiskUnavailable the copy refuses all appends.
+// After errcode.DiskUnavailable the copy refuses all appends. After errcode.Overloaded the group may be sent again.
 func (s *Store) Append(ctx context.Context, group *Group) error {
 	summaries, encodedBytes := make([]payloadSummary, len(group.Batches)), 0
 	for index, encoded := range group.Batches {
@@ -63,6 +63,9 @@ func (r *replica) appendGroup(group *Group, summaries []payloadSummary) error {
 		return nil
 	case group.Start != end:
 		return errcode.New(errcode.Conflict, "append at batch %d of extent %d, whose copy ends at batch %d", group.Start, r.extent, end)
+	}
+	if err := r.store.checkBacklog(summaries); err != nil {
+		return err
 	}
 	written, err := r.writeLog(group)
 	if err != nil {

@@ -71,6 +71,7 @@ func (r *replica) planMergeLocked(now time.Time, freeBytes int64) (_ *task, isBl
 		if plan.persist && sumSizes(sizes[plan.start:plan.end]).byteCount > freeBytes {
 			policy.MergeBytes, isBlocked = int(freeBytes), true
 			if plan = policy.planMerge(sizes, goal); sumSizes(sizes[plan.start:plan.end]).byteCount > freeBytes {
+				s.isPersistFailing.Store(true)
 				continue
 			}
 		}

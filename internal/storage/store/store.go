@@ -59,6 +59,9 @@ type Store struct {
 	taskCounts [taskKindCount]atomic.Int64
 	// backlogBytes is the sum of the replicas' backlogBytes, and heapBytes that of the parts on the heap.
 	backlogBytes, heapBytes atomic.Int64
+	admission               writeAdmission
+	// isPersistFailing means that the last merge to the disk has failed, or has not started for lack of space.
+	isPersistFailing atomic.Bool
 	// storedBytes is the size of the parts that are not on the heap, and of the shared files.
 	storedBytes atomic.Int64
 	// repairReservedBytes is the size of the new copies that RepairWithinFillLimit is fetching.
@@ -108,6 +111,7 @@ func Open(config Config) (*Store, error) {
 		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{}, diskErrors: wakeup.NewSignal(), stalls: stalls,
 		keyPrefetches: make(chan segment.KeyPrefetch, maxPendingPrefetches), preloadTrigger: preloadTrigger{requests: make(chan struct{}, 1)},
 	}
+	s.admission.progressTime = time.Now()
 	s.dayMemory.holders = map[*preemptibleWorkspace]struct{}{}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.recoverReplicas(); err != nil {

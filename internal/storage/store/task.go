@@ -96,6 +96,9 @@ func (r *replica) finishTask(t *task, err error) {
 		t.err = err
 		r.store.config.Logger.Warn("compaction failed", "extent", r.extent, "error", err)
 	}
+	if t.kind == diskMergeTask {
+		r.store.isPersistFailing.Store(t.err != nil)
+	}
 	t.cancel()
 	panics.RunLocked(&r.mu, func() {
 		r.tasks = slices.DeleteFunc(r.tasks, func(other *task) bool { return other == t })
