@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
@@ -70,6 +72,7 @@ func serveCoordinator(ctx context.Context, options *CoordinatorOptions) error {
 			State: kv.Directory{Path: options.DataDirectory, CacheBytes: p.memory.GetTotalBytes() / catalogCacheDivisor, Stalls: stalls},
 		}},
 		Mux: &p.mux, Memory: p.memory, SlowQueryThreshold: options.SlowQueryThreshold, OnQuery: p.metrics.NewQueryObserver(),
+		Cores: cpu.NewScheduler(max(1, runtime.GOMAXPROCS(0)-1)), // One thread stays free for consensus and the network.
 	})
 	if err != nil {
 		return err

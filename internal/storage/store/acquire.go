@@ -207,7 +207,7 @@ func (r *replica) expediteSpan(span snapshot.Span) (awaited []*task, err error) 
 	for _, t := range awaited {
 		t.job.Promote()
 	}
-	if len(awaited) == 0 && !hasRoom && s.taskCounts[diskMergeTask].Load() == 0 {
+	if len(awaited) == 0 && !hasRoom && s.isPersistFailing.Load() && s.taskCounts[diskMergeTask].Load() == 0 {
 		return nil, fmt.Errorf("%d bytes of segments are in memory, and cannot be written to the disk", s.heapBytes.Load())
 	}
 	return awaited, s.ctx.Err()

@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"path"
 	"sync/atomic"
@@ -18,7 +17,6 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // blockReads makes each read of a file with the given extension wait until the context of t ends.
@@ -56,10 +54,6 @@ func TestBacklogOfManyExtentsStaysWithinTheMemory(t *testing.T) {
 			require.NoError(t, err)
 			s.Commit(group.Extent, group.Start+1)
 		}
-		var err error
-		if backlogBytes := s.GetStats().BacklogBytes; backlogBytes > loadBudgetBytes {
-			err = fmt.Errorf("the backlog exceeds the memory: %d bytes of %d", backlogBytes, loadBudgetBytes)
-		}
-		knownbug.ExpectFailure(t, "the backlog exceeds the memory", err)
+		require.LessOrEqual(t, s.GetStats().BacklogBytes, int64(loadBudgetBytes))
 	})
 }
