@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 )
@@ -52,12 +53,15 @@ type leaderSearch struct {
 	cluster Cluster
 	states  []groupState
 	leaders [][]keyed.KeyTotal
+	// allowance covers leaders.
+	allowance *memory.Allowance
 }
 
 // FindLeaders returns the leaders of each group, best first, in at most five rounds, and three more after each of two failed proofs, if they fit in memory.
 // It also returns the groups that bounds cannot prune and that are too large for one verifier. Those need a keyed exchange.
+// The reservation of ctx keeps the memory of the leaders.
 func FindLeaders(ctx context.Context, cluster Cluster, query LeaderQuery) (leaders [][]keyed.KeyTotal, unresolved []int, err error) {
-	s := &leaderSearch{LeaderQuery: query, cluster: cluster, states: make([]groupState, len(query.Groups))}
+	s := &leaderSearch{LeaderQuery: query, cluster: cluster, states: make([]groupState, len(query.Groups)), allowance: memory.NewAllowance(ctx)}
 	s.leaders = make([][]keyed.KeyTotal, len(query.Groups))
 	for group := range s.states {
 		s.startGroup(group)
@@ -72,7 +76,11 @@ func FindLeaders(ctx context.Context, cluster Cluster, query LeaderQuery) (leade
 			break
 		}
 	}
-	return s.leaders, s.listGroups(stageUnresolved, stageUnresolved), err
+	if err != nil {
+		s.allowance.Release()
+		return nil, nil, err
+	}
+	return s.leaders, s.listGroups(stageUnresolved, stageUnresolved), nil
 }
 
 func (s *leaderSearch) listGroups(first, last stage) (groups []int) {
@@ -128,11 +136,10 @@ func (s *leaderSearch) verifyGroups(ctx context.Context, groups []int) error {
 	request := s.newRequest(kindVerify)
 	request.IsCompressed = s.isWorthCompressing(subrequests)
 	sections, err := runSubrequests(ctx, s.cluster, s.Sizes, "grouped verify", request, subrequests)
-	handler := &verifyHandler{Request: &request}
 	for index := 0; index < len(sections) && err == nil; index++ {
 		var leaders []keyed.KeyTotal
 		group := groups[index]
-		if leaders, err = handler.decodeLeaders(sections[index]); s.states[group].stage == stageAllKeys || s.areProven(leaders, s.states[group].otherBound) {
+		if leaders, err = decodeLeaders(sections[index], s.allowance); s.states[group].stage == stageAllKeys || s.areProven(leaders, s.states[group].otherBound) {
 			s.leaders[group], s.states[group].stage = leaders, stageDone
 		} else {
 			s.retryGroup(group, leaders)

@@ -23,7 +23,6 @@ type verifyHandler struct {
 	mergedKeyBytes   int64
 	scan             verifyScan
 	memory           *bufferMemory
-	leaderMemory     *memory.Allowance
 }
 
 const flagAllKeys = 1
@@ -117,9 +116,8 @@ func (h *verifyHandler) finalizeSections(output *wire.Writer, _ *wire.Reader, se
 	h.putSection(output, leaders.ListTotals(&h.Ranking))
 }
 
-// decodeLeaders reads a finalized section, whose keys are distinct, and adds the memory of its result to h.leaderMemory.
-func (h *verifyHandler) decodeLeaders(section []byte) (leaders []keyed.KeyTotal, err error) {
-	allowance := h.leaderMemory
+// decodeLeaders reads a finalized section, whose keys are distinct, and adds the memory of its result to allowance.
+func decodeLeaders(section []byte, allowance *memory.Allowance) (leaders []keyed.KeyTotal, err error) {
 	reader := wire.NewReader(section)
 	reader.ReadUint()
 	var key aggregate.GroupKey

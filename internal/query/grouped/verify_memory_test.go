@@ -64,13 +64,13 @@ func TestFrontCodedKeysAreReservedWhereverTheyAreDecoded(t *testing.T) {
 	require.NoError(t, scan.memory.err)
 	section := newReportReader(scan.report.Buffer).section
 
-	merger := &verifyHandler{memory: newTestBufferMemory(t, budgetBytes), leaderMemory: newTestBufferMemory(t, budgetBytes).allowance}
+	merger := &verifyHandler{memory: newTestBufferMemory(t, budgetBytes)}
 	merger.addSections([]wire.Reader{*wire.NewReader(section)})
 	require.Equal(t, errcode.TooLarge, errcode.Get(merger.memory.err))
-	_, err := merger.decodeLeaders(section)
+	_, err := decodeLeaders(section, newTestBufferMemory(t, budgetBytes).allowance)
 	require.Equal(t, errcode.TooLarge, errcode.Get(err))
 
-	leaders, err := new(verifyHandler).decodeLeaders(section)
+	leaders, err := decodeLeaders(section, nil)
 	require.NoError(t, err)
 	require.Len(t, leaders, candidateCount)
 	for index, leader := range leaders {
