@@ -80,3 +80,24 @@ func migrateKeys(store kv.Writer, keyCount int) (isCurrent bool) {
 	store.Delete(newKey(migrationPrefix))
 	return false
 }
+
+// migrateRestoredRecords repeats the migrations for a restore of an earlier release that is applied after them, whose commands
+// have stored that release's records. The steps from version 2 on, the first with backups, are idempotent.
+func (tx *transaction) migrateRestoredRecords() {
+	for version := max(tx.version, version2); version < formatVersion; version++ {
+		for _, step := range migrationStepsByVersion[version] {
+			for key, encoded := range kv.ScanPrefix(tx.store, newKey(step.prefix)) {
+				step.convert(changeWriter{tx.store}, key, encoded)
+			}
+		}
+	}
+}
+
+// changeWriter omits the writes that change nothing, so a command holds in memory only what the migration has missed.
+type changeWriter struct{ kv.Writer }
+
+func (w changeWriter) Put(key, value []byte) {
+	if stored := w.Get(key); stored == nil || !bytes.Equal(stored, value) {
+		w.Writer.Put(key, value)
+	}
+}

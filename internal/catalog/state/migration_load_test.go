@@ -1,8 +1,10 @@
 package state
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,4 +75,44 @@ func TestRetractionsOfAnEarlierReleaseAreListedAgainAfterARestoreInPlace(t *test
 	run[any](f, &FinishRestore{Attempt: f.stagePairs(pairs)})
 	run[string](f, command)
 	require.Len(t, listLoads(f.store, f.table, catalog.LoadFilter{IsRetracted: true}), 1)
+}
+
+// A member whose checkpoint precedes an earlier release's restore applies that restore after its migration.
+func TestRestoreOfAnEarlierReleaseInTheLogGetsTheDerivedKeys(t *testing.T) {
+	source := newFixture(t, 2, nil)
+	for _, id := range []string{"first", "second"} {
+		batch := newLoadBatch(id, 0, 1, &catalog.LoadAttributes{Source: "edge", Tags: []string{id}})
+		require.NotZero(t, source.commitLoadBatch(source.table, batch))
+	}
+	source.machine.Version = version4
+	isDerived := func(pair kv.Pair) bool {
+		return keyPrefix(pair.Key[0]) == freshnessPrefix
+	}
+	pairs := source.exportPairs()
+	expected := slices.DeleteFunc(slices.Clone(pairs), func(pair kv.Pair) bool { return !isDerived(pair) })
+	require.Len(t, expected, 2)
+
+	target := newEmptyFixture(t, 2, source.now)
+	target.twin = nil
+	attempt := target.stagePairs(nil)
+	for _, command := range []Command{&RestoreRecords{Attempt: attempt, Pairs: slices.DeleteFunc(pairs, isDerived)}, &FinishRestore{Attempt: attempt}} {
+		result := target.machine.Apply(target.store, Proposal{Time: target.now, Command: command, Version: version4}.Encode())
+		require.NoError(t, result.(Result).err)
+	}
+	for _, pair := range expected {
+		require.NotNil(t, target.store.Get(pair.Key), "key %q", pair.Key)
+	}
+}
+
+// The next logged command starts where that release has stopped, without the keys that the migration has added.
+func TestClearRecordsOfAnEarlierReleaseDoesNotStopAtDerivedKeys(t *testing.T) {
+	f := newEmptyFixture(t, 2, time.Unix(1_800_000_000, 0))
+	f.twin = nil
+	attempt := f.stagePairs(nil)
+	for index := range uint64(clearedKeyCount + 1) {
+		f.store.Put(newKey(freshnessPrefix, 1, index), []byte{})
+	}
+	result := f.machine.Apply(f.store, Proposal{Time: f.now, Command: &ClearRecords{Attempt: attempt}, Version: version4}.Encode())
+	require.NoError(t, result.(Result).err)
+	require.Nil(t, f.store.Get(newKey(freshnessPrefix, 1, clearedKeyCount)))
 }

@@ -137,7 +137,11 @@ func (c *ClearRecords) apply(tx *transaction) (any, error) {
 		if !tx.isCleared(key) {
 			continue
 		}
-		if keyCount++; keyCount > clearedKeyCount {
+		// An earlier release's next command starts after its own count of keys, which lacks those that the migration derives.
+		if prefix := keyPrefix(key[0]); tx.version >= version5 || prefix != freshnessPrefix && prefix != loadTagPrefix {
+			keyCount++
+		}
+		if keyCount > clearedKeyCount {
 			return slices.Clone(key), nil
 		}
 		if keyPrefix(key[0]) == undoPrefix {
@@ -243,6 +247,7 @@ func (c *FinishRestore) apply(tx *transaction) (any, error) {
 	tx.continueIDs(source, c.Nonce)
 	tx.publishStagedRecords(extents)
 	tx.publishStagedRequests()
+	tx.migrateRestoredRecords()
 	tx.continueTime(source)
 	tx.maybeUpgradeTables() // An earlier release may have written the backup.
 	tx.maybeBoundQuarantinedTimes()
