@@ -101,17 +101,38 @@ func (f *follower) resume(ctx context.Context) error {
 	if err := f.recordInheritedLoads(ctx); err != nil {
 		return err
 	}
-	f.mark.Version, f.storedMark, f.log.start = markVersion, encoded, start
-	for _, file := range f.files {
-		file.log = f.log
-	}
+	f.mark.Version, f.storedMark = markVersion, encoded
+	f.setStartMark(start)
 	f.mergeMark(position)
 	f.heartbeat = f.NewHeartbeat(f.log.origin)
 	return nil
 }
 
-// readMark adopts what a restore or another follower has put in the position. It creates the start mark again if a restore has lost that.
+func (f *follower) setStartMark(start *startMark) {
+	f.log.start = start
+	for _, file := range f.files {
+		file.log = f.log
+	}
+}
+
+// readStartMark adopts the start mark of a restored catalog. A follower that has started on the empty
+// cluster has made one of its own, which omits the files that were rotated after the backup.
+func (f *follower) readStartMark(ctx context.Context) error {
+	start, err := f.getStartMark(ctx, f.log.origin)
+	if err != nil || start == nil || encodeMark(start) == encodeMark(f.log.start) {
+		return err
+	}
+	f.setStartMark(start)
+	f.mergeMark(start.positionMark)
+	f.resubmitFiles()
+	return nil
+}
+
+// readMark adopts what a restore or another follower has put in the marks. It creates the start mark again if a restore has lost that.
 func (f *follower) readMark(ctx context.Context) error {
+	if err := f.readStartMark(ctx); err != nil {
+		return err
+	}
 	encoded, err := f.config.Cluster.GetFollowerMark(ctx, f.getMarkID("position", f.log.origin))
 	if err != nil {
 		return err

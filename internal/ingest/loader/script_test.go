@@ -39,7 +39,7 @@ import (
 //
 // The cluster. TABLE_NAME in a statement is the scenario's table, and a FILE stands for the last load that has its name:
 //
-//	table    sql STATEMENT    retract FILE    accept    retention DURATION    downgrade RELEASE    backup    restore
+//	table    sql STATEMENT    retract FILE    accept    retention DURATION    downgrade RELEASE    backup    lose-cluster    restore
 //
 // Checks. TERMS are the stored requests, and the states of all listed loads:
 //
@@ -371,6 +371,8 @@ func (r *scriptRunner) runClusterCommand(command string, arguments []string) (is
 		r.downgradeLoads(arguments[0])
 	case "backup":
 		_, err = r.cluster.BackUp(ctx, client.BackupRequest{To: location})
+	case "lose-cluster":
+		r.nodes.Swap(startCluster(r.t)).Kill()
 	case "restore":
 		r.nodes.Swap(startCluster(r.t)).Kill()
 		_, err = r.cluster.Restore(ctx, client.RestoreRequest{From: location})
