@@ -85,11 +85,12 @@ func (r Restriction) RedactError(err error) error {
 
 // RedactNodeError returns any error of a request as the holder of r may see it. It keeps the details of the request's
 // own faults, and hides those of the node's state, such as the memory that the results of other tokens hold.
+// The time from which a table is complete can be that of a hidden record, so errcode.Expired is no such fault.
 func (r Restriction) RedactNodeError(err error) error {
 	_, isMemoryLimit := errors.AsType[*memory.LimitError](err)
 	requestFaults := []errcode.Code{
 		errcode.SyntaxError, errcode.Unsupported, errcode.Unauthenticated, errcode.Forbidden,
-		errcode.NotFound, errcode.Conflict, errcode.Expired, errcode.TooLarge, errcode.Aborted,
+		errcode.NotFound, errcode.Conflict, errcode.TooLarge, errcode.Aborted,
 	}
 	if !isMemoryLimit && slices.Contains(requestFaults, errcode.Get(err)) {
 		return err

@@ -88,6 +88,14 @@ func TestRedactedErrorKeepsOnlyItsCode(t *testing.T) {
 	}
 }
 
+func TestExpiredErrorHidesTheTimeOfAQuarantinedRecord(t *testing.T) {
+	cause := errcode.New(errcode.Expired, "table is complete only from 2027-01-09T13:02:25.424243Z")
+	redacted := Restriction{customerGrant}.RedactNodeError(cause)
+	require.Equal(t, errcode.Expired, errcode.Get(redacted))
+	require.NotContains(t, redacted.Error(), "2027")
+	require.Equal(t, cause, Restriction{pricesGrant}.RedactNodeError(cause))
+}
+
 func TestNodeWithoutTokensRefusesOnlyARestrictedToken(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens")
 	var noTokens *Tokens
