@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
+	"net/http"
 )
 
 // ErrUnknownOutcome is in the chain of the error of a call that may have reached a node, and has got no final reply.
@@ -20,13 +22,29 @@ func (c *Client) retryChange(ctx context.Context, attempt func(server string) er
 	hasOpenAttempt := false
 	err := c.retry(ctx, isRetryableQueryError, func(server string) error {
 		err := attempt(server)
-		operation, isNetworkError := errors.AsType[*net.OpError](err)
-		isUnsent := isNetworkError && operation.Op == "dial"
-		hasOpenAttempt = hasOpenAttempt || err != nil && !isUnsent && isRetryableQueryError(err)
+		hasOpenAttempt = hasOpenAttempt || err != nil && !isRefusedAttempt(err) && !isFinalReply(err)
 		return err
 	})
-	if err != nil && hasOpenAttempt && isTransient(err) {
+	if err != nil && hasOpenAttempt && !isFinalReply(err) {
 		return unknownOutcomeError{err}
 	}
 	return err
+}
+
+// isRefusedAttempt reports whether the attempt with the error err has changed nothing. That says nothing about other attempts.
+func isRefusedAttempt(err error) bool {
+	if reply, isReply := errors.AsType[*Error](err); isReply {
+		isProxyRefusal := reply.Code == "" && reply.StatusCode < http.StatusInternalServerError && !isTransient(err)
+		return isProxyRefusal || reply.StatusCode == http.StatusUnauthorized || reply.StatusCode == http.StatusForbidden || !reply.catalogTime.IsZero()
+	}
+	operation, isNetworkError := errors.AsType[*net.OpError](err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isRedirect := errors.AsType[*redirectError](err)
+	return isNetworkError && operation.Op == "dial" || isUntrusted || isRedirect || errors.Is(err, http.ErrSchemeMismatch)
+}
+
+// isFinalReply reports whether err is a node's reply after which no attempt of the request has changed anything, or ever will.
+func isFinalReply(err error) bool {
+	reply, isReply := errors.AsType[*Error](err)
+	return isReply && reply.Code != "" && reply.StatusCode != 0 && !isTransient(err) && !isRefusedAttempt(err)
 }

@@ -14,7 +14,14 @@ import (
 
 func TestCallWithoutAFinalReplyHasAnUnknownOutcome(t *testing.T) {
 	dropConnection := func(http.ResponseWriter, context.CancelFunc) { panic(http.ErrAbortHandler) }
-	refuse := func(writer http.ResponseWriter, _ context.CancelFunc) { writer.WriteHeader(http.StatusBadRequest) }
+	newReply := func(status int, body string) func(http.ResponseWriter, context.CancelFunc) {
+		return func(writer http.ResponseWriter, _ context.CancelFunc) {
+			writer.WriteHeader(status)
+			_, _ = writer.Write([]byte(body))
+		}
+	}
+	refuse := newReply(http.StatusBadRequest, `{"error": {"code": "invalid_input"}}`)
+	refuseToken := newReply(http.StatusUnauthorized, `{"error": {"code": "unauthenticated"}}`)
 	interrupt := func(writer http.ResponseWriter, cancel context.CancelFunc) {
 		cancel()
 		dropConnection(writer, cancel)
@@ -25,11 +32,18 @@ func TestCallWithoutAFinalReplyHasAnUnknownOutcome(t *testing.T) {
 		replies   []reply
 		isUnknown bool
 	}{
-		"interrupted":                {[]reply{interrupt}, true},
-		"lost replies":               {[]reply{dropConnection}, true},
-		"refused":                    {[]reply{refuse}, false},
-		"refused after a lost reply": {[]reply{dropConnection, refuse}, false},
-		"never sent":                 {nil, false},
+		"interrupted":                           {[]reply{interrupt}, true},
+		"lost replies":                          {[]reply{dropConnection}, true},
+		"refused":                               {[]reply{refuse}, false},
+		"refused after a lost reply":            {[]reply{dropConnection, refuse}, false},
+		"timed out":                             {[]reply{newReply(http.StatusGatewayTimeout, `{"error": {"code": "timeout"}}`)}, true},
+		"refused token":                         {[]reply{refuseToken}, false},
+		"refused token after a lost reply":      {[]reply{dropConnection, refuseToken}, true},
+		"refused by a proxy":                    {[]reply{newReply(http.StatusNotFound, "<html>")}, false},
+		"refused by a proxy after a lost reply": {[]reply{dropConnection, newReply(http.StatusNotFound, "<html>")}, true},
+		"failure of a proxy":                    {[]reply{newReply(http.StatusInternalServerError, "<html>")}, true},
+		"malformed reply":                       {[]reply{newReply(http.StatusOK, "<html>")}, true},
+		"never sent":                            {nil, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())

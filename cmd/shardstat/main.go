@@ -85,14 +85,14 @@ func configureUsageErrors(parent *cobra.Command) {
 
 // suggestRemedy returns a line that names the flag behind a common first failure, or "".
 func suggestRemedy(err error) string {
+	if errors.Is(err, client.ErrUnknownOutcome) {
+		return "The outcome is unknown: if the request was a change, it may have taken effect, or may still do so. Check before you repeat it.\n"
+	}
 	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
 		return "Pass the cluster's ca.crt with --ca-file or SHARDSTAT_CA_FILE.\n"
 	}
 	if client.GetErrorCode(err) == string(errcode.Unauthenticated) {
 		return "Pass a token with --token or SHARDSTAT_TOKEN.\n"
-	}
-	if errors.Is(err, client.ErrUnknownOutcome) {
-		return "The outcome is unknown: if the request was a change, it may have taken effect, or may still do so. Check before you repeat it.\n"
 	}
 	if _, isHTTP := errors.AsType[*url.Error](err); isHTTP && errors.Is(err, syscall.ECONNREFUSED) {
 		return "Start a cluster with 'shardstat cluster up', or name a running one with --server or SHARDSTAT_SERVER.\n"

@@ -29,8 +29,8 @@ type transaction struct {
 var (
 	errFailedTransaction = newStateError(inFailedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 	errAfterSchemaChange = newStateError(featureNotSupported,
-		"a statement after CREATE, ALTER, DROP or INSERT in the same transaction is not supported, and nothing was changed: "+
-			"commit after each change, or send it by itself")
+		"a statement after CREATE, ALTER, DROP or INSERT in the same transaction is not supported, and was not run; "+
+			"the earlier change takes effect only if the transaction commits: commit after each change, or send it by itself")
 )
 
 // ensureTransaction returns the current transaction, and starts an implicit one if there is none.
