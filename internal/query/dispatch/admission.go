@@ -34,6 +34,8 @@ type admission struct {
 type userLoad struct {
 	ticketCount   int
 	runningCounts [costClassCount]int
+	// heavySlotCount counts the running heavy queries that have waited for a heavy slot, unlike those that have turned out heavy.
+	heavySlotCount int
 	// lastStart is admission.startCount at the latest start.
 	lastStart  uint64
 	queueLimit queueLimit
@@ -52,14 +54,15 @@ type admissionTicket struct {
 	waitTime time.Duration
 
 	// The admission's mutex guards these. class is the slot that the query holds while isRunning.
-	cost        queryCost
-	isRunning   bool
-	wasEvicted  bool
-	cancelTry   context.CancelCauseFunc
-	arrivalTime time.Time
-	class       costClass
-	started     chan struct{}
-	ageTimer    *time.Timer
+	cost         queryCost
+	isRunning    bool
+	hasHeavySlot bool
+	wasEvicted   bool
+	cancelTry    context.CancelCauseFunc
+	arrivalTime  time.Time
+	class        costClass
+	started      chan struct{}
+	ageTimer     *time.Timer
 }
 
 // enqueue returns the ticket of a query, or refuses it.
@@ -104,7 +107,10 @@ func (a *admission) hasFreeSlotLocked(t *admissionTicket, dominant *userLoad, cl
 	if t.wasEvicted { // Otherwise later queries that turn out heavy could starve it.
 		return a.hasHeavyRoomLocked(user)
 	}
-	slotCount, userSlotCount := a.getSlotCountsLocked(user, class)
+	if class == heavyCost && user.heavySlotCount == 0 { // Queries that turn out heavy can keep the class full for good.
+		return a.total.heavySlotCount < 2*heavySlots
+	}
+	slotCount, userSlotCount := a.getSlotCountsLocked(class)
 	runningCount := a.total.runningCounts[class]
 	// The workers serve the dominant user last, so the others would lose their priority by waiting for its slots. Each side has its own.
 	if class == interactiveCost && user == dominant {
@@ -138,6 +144,7 @@ func (a *admission) startQueriesLocked() {
 		a.startCount++
 		t.user.queueLimit.recordStart(time.Since(t.arrivalTime))
 		t.user.lastStart, t.isRunning, t.class = a.startCount, true, a.classifyLocked(t.cost)
+		t.hasHeavySlot = t.class == heavyCost && !t.wasEvicted
 		t.addRunningLocked(1)
 		t.ageTimer = time.AfterFunc(heavyAge, t.reclassifyAsHeavy)
 		close(t.started)
@@ -147,6 +154,10 @@ func (a *admission) startQueriesLocked() {
 func (t *admissionTicket) addRunningLocked(count int) {
 	t.admission.total.runningCounts[t.class] += count
 	t.user.runningCounts[t.class] += count
+	if t.hasHeavySlot {
+		t.admission.total.heavySlotCount += count
+		t.user.heavySlotCount += count
+	}
 	if heavyCounts := t.admission.heavyCounts; t.class == heavyCost {
 		if heavyCounts[t.cost.shape] += count; heavyCounts[t.cost.shape] == 0 {
 			delete(heavyCounts, t.cost.shape)

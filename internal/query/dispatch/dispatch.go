@@ -212,7 +212,7 @@ func (d *Dispatcher) FindAnswer(ctx context.Context, request Request) (*Answer, 
 	if err != nil {
 		return &Answer{query: q}, err
 	}
-	d.offerWarmup(&q.request, time.Since(startTime)-ticket.waitTime)
+	d.offerWarmup(&q.request, time.Since(startTime)-ticket.waitTime, reply.IsCached)
 	return &Answer{Rows: reply.Rows, query: q}, nil
 }
 

@@ -22,3 +22,16 @@ func TestCheapQueryPassesSlowQueriesOfDifferentShapes(t *testing.T) {
 		})
 	}
 }
+
+func TestQueriesThatTurnOutHeavyStarveNoHeavyQuery(t *testing.T) {
+	runAdmission(t, func(t *testing.T, r *admissionRun) {
+		const slowQueryCount, firstShape = 24, 100
+		for index := range uint64(slowQueryCount) {
+			r.submitQueries(1, "a", queryCost{interactiveCost, firstShape + index}, time.Hour)
+		}
+		time.Sleep(time.Minute)
+		ownMS, otherMS := r.submitQueries(2, "a", heavyQuery, time.Second), r.submitQueries(1, "b", heavyQuery, time.Second)
+		r.queries.Wait()
+		require.Equal(t, []int64{60_000, 61_000, 60_000}, append(ownMS, otherMS...))
+	})
+}

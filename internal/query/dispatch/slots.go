@@ -21,17 +21,16 @@ const (
 // getUserShare returns how many of slotCount slots one user may hold. A slot cannot be taken back, so a quarter stays free for other users.
 func getUserShare(slotCount int) int { return slotCount - slotCount/4 }
 
-// getSlotCountsLocked returns how many queries of class may run in all, and how many of them user may have.
-func (a *admission) getSlotCountsLocked(user *userLoad, class costClass) (slotCount, userSlotCount int) {
-	switch {
-	case class == trivialCost:
+// getSlotCountsLocked returns how many queries of class may run in all, and how many of them one user may have.
+func (a *admission) getSlotCountsLocked(class costClass) (slotCount, userSlotCount int) {
+	switch class {
+	case trivialCost:
 		return trivialSlots, getUserShare(trivialSlots)
-	case class == interactiveCost: // No slot stays free for other users, since each is vacated within heavyAge.
+	case interactiveCost: // No slot stays free for other users, since each is vacated within heavyAge.
 		return a.interactiveSlots, a.interactiveSlots
-	case user.runningCounts[class] == 0: // Queries that turned out heavy may have taken the reserve of this user.
-		return 2 * heavySlots, getUserShare(heavySlots)
+	default:
+		return heavySlots, getUserShare(heavySlots)
 	}
-	return heavySlots, getUserShare(heavySlots)
 }
 
 // clusterLoad is what one query has measured of the workers.

@@ -19,7 +19,7 @@ const (
 	// Queries that take longer than maxShortDuration have warm-ups of their own, whose long pauses do not delay those of the others.
 	maxShortDuration = time.Second
 	// The pause after a warm-up is warmupPauseFactor times the duration of its query, and at least minWarmupPause.
-	// That of a long query is instead measured on the warm-up, which reads far more from the disk.
+	// That of a long or a cached query is instead measured on the warm-up, which reads far more.
 	warmupPauseFactor = 100
 	minWarmupPause    = 5 * time.Second
 	// warmupTimeout bounds the time for which a warm-up holds memory. A disk fills a page cache in about that time.
@@ -33,12 +33,14 @@ const (
 type warmupSource struct {
 	request  Request
 	duration time.Duration
+	// isCached means that cached results have shortened duration. A warm-up uses none.
+	isCached bool
 }
 
-// warmupSources has the latest short and the latest long query that no warm-up has repeated, or nil.
-type warmupSources struct{ short, long atomic.Pointer[warmupSource] }
+// warmupSources has the latest short, long and cached query that no warm-up has repeated, or nil.
+type warmupSources struct{ short, long, cached atomic.Pointer[warmupSource] }
 
-func (d *Dispatcher) offerWarmup(request *Request, duration time.Duration) {
+func (d *Dispatcher) offerWarmup(request *Request, duration time.Duration, isCached bool) {
 	if request.Method == "" && !request.IsExportPage {
 		// The callbacks and the reservation end with the client's request.
 		source := *request
@@ -46,8 +48,10 @@ func (d *Dispatcher) offerWarmup(request *Request, duration time.Duration) {
 		latest := &d.warmupSources.short
 		if duration > maxShortDuration {
 			latest = &d.warmupSources.long
+		} else if isCached {
+			latest = &d.warmupSources.cached
 		}
-		latest.Store(&warmupSource{source, duration})
+		latest.Store(&warmupSource{source, duration, isCached})
 	}
 }
 
@@ -56,6 +60,7 @@ func (d *Dispatcher) RunWarmups(ctx context.Context) {
 	var loops panics.WaitGroup
 	loops.GoLoop(ctx, func(ctx context.Context) { d.repeatQueries(ctx, &d.warmupSources.long) })
 	loops.GoLoop(ctx, func(ctx context.Context) { d.repeatQueries(ctx, &d.warmupSources.short) })
+	loops.GoLoop(ctx, func(ctx context.Context) { d.repeatQueries(ctx, &d.warmupSources.cached) })
 	loops.Wait()
 }
 
@@ -67,6 +72,8 @@ func (d *Dispatcher) repeatQueries(ctx context.Context, latest *atomic.Pointer[w
 			startTime, duration := time.Now(), source.duration
 			if d.runWarmup(ctx, source.request, turn); duration > maxShortDuration {
 				duration = max(maxShortDuration, time.Since(startTime))
+			} else if source.isCached {
+				duration = time.Since(startTime)
 			}
 			pause = max(pause, warmupPauseFactor*duration)
 		}

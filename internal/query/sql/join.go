@@ -101,7 +101,7 @@ func (b *binder) joinResults(item *syntax.FromItem, left, right, joined *relatio
 		}
 		b.traceSteps([]plan.Step{{Filter: join.Condition}}, computed.origins)
 		if b.Err == nil && !b.isDryRun {
-			computed.rows, b.Err = join.Apply(b.ctx, left.rows, right.rows)
+			computed.rows, b.Err = b.applyJoin(&join, left.rows, right.rows)
 		}
 		if !hadError {
 			b.Err = item.Location.WrapError(b.Err)
@@ -157,12 +157,33 @@ func (b *binder) mergeJoinColumn(clause *syntax.JoinClause, left, right *express
 	}
 }
 
-// findJoinKeys sets the keys of join from the equalities in its condition.
+// applyJoin first takes the equalities that can fail as keys too, as in "a.day = b.day + 1", which would otherwise be tested on every pair.
+// A key is computed for each row, also for one that no evaluated pair has, so only the error of join itself counts.
+func (b *binder) applyJoin(join *postprocess.Join, leftRows, rightRows [][]value.Value) ([][]value.Value, error) {
+	keyed := *join
+	keyed.LeftKeys, keyed.RightKeys = nil, nil
+	addJoinKeys(&keyed, listConjuncts(join.Condition))
+	if len(keyed.LeftKeys) > len(join.LeftKeys) {
+		if rows, err := keyed.Apply(b.ctx, leftRows, rightRows); err == nil || b.ctx.Err() != nil {
+			return rows, err
+		}
+	}
+	return join.Apply(b.ctx, leftRows, rightRows)
+}
+
+// findJoinKeys sets the keys of join from the equalities in its condition that cannot fail.
 func findJoinKeys(join *postprocess.Join) {
+	addJoinKeys(join, slices.DeleteFunc(slices.Clone(listConjuncts(join.Condition)), func(conjunct *expression.Node) bool {
+		return !conjunct.IsCall("=") || conjunct.CanFail()
+	}))
+}
+
+// addJoinKeys adds a key for each of conjuncts that equates an expression of one side with one of the other.
+func addJoinKeys(join *postprocess.Join, conjuncts []*expression.Node) {
 	readsLeft := func(node *expression.Node) bool { return node.Input > 0 && node.Input <= join.LeftWidth }
 	readsRight := func(node *expression.Node) bool { return node.Input > join.LeftWidth }
-	for _, conjunct := range listConjuncts(join.Condition) {
-		if !conjunct.IsCall("=") || conjunct.CanFail() {
+	for _, conjunct := range conjuncts {
+		if !conjunct.IsCall("=") {
 			continue
 		}
 		left, right := conjunct.Operands[0], conjunct.Operands[1]

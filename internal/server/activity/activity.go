@@ -73,6 +73,8 @@ type Entry struct {
 	// The registry's mutex guards query.State, and expiryTime, which is set only for a statement on a worker.
 	query      Query
 	expiryTime time.Time
+	// stopped is nil unless the statement runs on a worker. It is closed by the report that the statement has finished or is being canceled.
+	stopped chan struct{}
 }
 
 func newQuery(user auth.User, sql string) Query {

@@ -32,9 +32,20 @@ type cancelRequest struct {
 	ID     string
 }
 
+type cancelOutcome uint8
+
+const (
+	queryNotFound cancelOutcome = iota
+	queryCanceled
+	cancellationUnconfirmed
+)
+
+// confirmationTimeout covers a worker's next report and its confirmation, and is below memberTimeout.
+const confirmationTimeout = reportInterval * 7 / 4
+
 var (
 	listProcedure   = rpc.Procedure[Caller, []Query]{Method: 126, Lane: rpc.Bulk}
-	cancelProcedure = rpc.Procedure[cancelRequest, bool]{Method: 127}
+	cancelProcedure = rpc.Procedure[cancelRequest, cancelOutcome]{Method: 127}
 )
 
 func (r *Registry) serveList(_ context.Context, caller *Caller) (*[]Query, error) {
@@ -51,16 +62,36 @@ func (r *Registry) serveList(_ context.Context, caller *Caller) (*[]Query, error
 	return &queries, nil
 }
 
-func (r *Registry) serveCancel(_ context.Context, request *cancelRequest) (*bool, error) {
+// serveCancel waits until a worker confirms the cancellation of its statement, which a new leader would not know of.
+func (r *Registry) serveCancel(ctx context.Context, request *cancelRequest) (*cancelOutcome, error) {
+	stopped, isFound := r.cancelEntry(request)
+	if !isFound {
+		return new(queryNotFound), nil
+	}
+	if stopped == nil {
+		return new(queryCanceled), nil
+	}
+	select {
+	case <-stopped:
+		return new(queryCanceled), nil
+	case <-time.After(confirmationTimeout):
+		return new(cancellationUnconfirmed), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// cancelEntry returns Entry.stopped of the statement that it has canceled.
+func (r *Registry) cancelEntry(request *cancelRequest) (stopped <-chan struct{}, isFound bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	entry := r.entries[request.ID]
 	if entry == nil || !request.Caller.canAccess(&entry.query) {
-		return new(false), nil
+		return nil, false
 	}
 	r.config.Logger.Info("canceled a query", "id", request.ID, "token", request.Caller.User.Name, "owner", entry.query.User.Name)
 	entry.cancel(newCancellationError(request.ID))
-	return new(true), nil
+	return entry.stopped, true
 }
 
 // callMembers calls every coordinator at once, and returns the replies and the names of those that gave none.
@@ -100,8 +131,10 @@ func (r *Registry) ListQueries(ctx context.Context, caller Caller) (queries []Qu
 func (r *Registry) CancelQuery(ctx context.Context, caller Caller, id string) error {
 	outcomes, unreachable := callMembers(ctx, &r.config, cancelProcedure, &cancelRequest{Caller: caller, ID: id})
 	switch {
-	case slices.Contains(outcomes, true):
+	case slices.Contains(outcomes, queryCanceled):
 		return nil
+	case slices.Contains(outcomes, cancellationUnconfirmed):
+		return errcode.New(errcode.Timeout, "the worker of query %q has not confirmed the cancellation within %s: repeat it while the query is listed", id, confirmationTimeout)
 	case len(unreachable) > 0:
 		return errcode.New(errcode.NotFound, "no query in progress that this token may cancel has ID %q, but coordinators %v did not answer", id, unreachable)
 	}

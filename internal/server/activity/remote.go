@@ -28,6 +28,8 @@ type report struct {
 	Query      Query
 	IsFinished bool
 	Lease      Lease
+	// IsCanceled confirms a cancellation. The statement can take long to finish, as when its client does not read.
+	IsCanceled bool
 }
 
 // Lease names the snapshot that a statement on a worker reads, whose extents must not be deleted.
@@ -54,12 +56,15 @@ func (r *Registry) serveReport(_ context.Context, received *report) (*bool, erro
 	defer r.mu.Unlock()
 	r.removeExpiredLocked()
 	id := received.Query.ID
-	if received.IsFinished {
+	if received.IsFinished || received.IsCanceled {
+		if entry := r.entries[id]; entry != nil && entry.stopped != nil {
+			close(entry.stopped)
+		}
 		delete(r.entries, id)
 		return new(false), nil
 	}
 	if r.entries[id] == nil {
-		entry := &Entry{registry: r, startTime: time.Now().Add(-received.Query.Elapsed), query: received.Query}
+		entry := &Entry{registry: r, startTime: time.Now().Add(-received.Query.Elapsed), query: received.Query, stopped: make(chan struct{})}
 		entry.ctx, entry.cancel = context.WithCancelCause(context.Background())
 		entry.query.Coordinator, r.entries[id] = r.config.Self, entry
 	}
@@ -81,28 +86,29 @@ func StartRemote(
 ) (_ context.Context, finish func(err error) error) {
 	query, startTime := newQuery(user, sql), time.Now()
 	var lastReportErr error
+	isCanceled := false
 	// The statement goes on if a report fails, because its lease outlasts many of them.
-	sendReport := func(ctx context.Context, isFinished bool) (isCanceled bool) {
+	sendReport := func(ctx context.Context, isFinished bool) {
 		ctx, cancel := context.WithTimeout(ctx, reportInterval)
 		defer cancel()
 		query.Elapsed = time.Since(startTime)
 		if isFinished {
 			lease.Snapshot = 0
 		}
-		reply, err := reportProcedure.Call(ctx, coordinators, &report{Query: query, IsFinished: isFinished, Lease: lease})
-		lastReportErr = err
-		return err == nil && *reply
+		reply, err := reportProcedure.Call(ctx, coordinators, &report{Query: query, IsFinished: isFinished, Lease: lease, IsCanceled: isCanceled})
+		lastReportErr, isCanceled = err, isCanceled || err == nil && *reply
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	var reporter panics.WaitGroup
 	reporter.Go(func() {
 		// A report in flight is not abandoned, so that it cannot arrive after the last one.
-		for !sendReport(context.WithoutCancel(ctx), false) {
+		for sendReport(context.WithoutCancel(ctx), false); !isCanceled; sendReport(context.WithoutCancel(ctx), false) {
 			if clock.Sleep(ctx, reportInterval) != nil {
 				return
 			}
 		}
 		cancel(newCancellationError(query.ID))
+		sendReport(context.WithoutCancel(ctx), false)
 	})
 	return ctx, func(err error) error {
 		err = explainError(ctx, err)
