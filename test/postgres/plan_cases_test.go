@@ -41,6 +41,14 @@ var (
 			map[choice.Point]int{choice.SeparateModes: 1},
 		},
 		{"SELECT status, sum(DISTINCT bytes), count(DISTINCT object) FROM requests GROUP BY 1", map[choice.Point]int{choice.SeparateSearches: 1}},
+		{
+			"SELECT customer, id, sum(bytes) FROM requests GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 100",
+			map[choice.Point]int{choice.RankNullSums: 1},
+		},
+		{
+			"SELECT * FROM (SELECT customer, id, sum(bytes), rank() OVER (PARTITION BY customer ORDER BY sum(bytes) DESC) AS r FROM requests GROUP BY 1, 2) s WHERE r <= 9",
+			map[choice.Point]int{choice.VisitBytes: 1 << 10, choice.NodeBytes: 4 << 10},
+		},
 		{"SELECT status, sum(bytes), sum(sum(bytes)) OVER () FROM requests GROUP BY 1", map[choice.Point]int{choice.GrandTotal: 1}},
 		{
 			"SELECT ids, count(*) FROM " + objectUsage + " GROUP BY 1 HAVING count(*) > 1",

@@ -15,6 +15,7 @@ var reducedLimits = map[choice.Point][]int{
 	choice.LargeGroupRecords: {2, 4, 12, 40},
 	choice.NodeBytes:         {4 << 10, 16 << 10},
 	choice.ChunkBytes:        {1 << 10, 8 << 10},
+	choice.VisitBytes:        {1 << 10},
 	choice.HistogramBytes:    {8 << 10, 32 << 10},
 }
 
@@ -22,6 +23,7 @@ var reducedLimits = map[choice.Point][]int{
 var memoryPoints = []choice.Point{
 	choice.SeparateModes, choice.SeparateSearches, choice.MergeOuterGroups, choice.PlanExpansion, choice.TooManyGroups, choice.HashAllKeys, choice.LargeGroups,
 	choice.OuterSlices, choice.ExchangeLeaders, choice.SingleGroups, choice.PageRows, choice.LargeGroupRecords, choice.NodeBytes, choice.ChunkBytes, choice.HistogramBytes,
+	choice.RankNullSums, choice.VisitBytes,
 }
 
 // omitMemoryPoints returns a copy of values without memoryPoints.

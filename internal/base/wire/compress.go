@@ -26,8 +26,16 @@ var deflaterPool = sync.Pool{New: func() any { return must(flate.NewWriter(nil, 
 
 // Compress returns payload in a form that Decompress reads. It may append to payload.
 // It is meant for text, which shrinks about 2.5 times; see journal/large-k.md.
-func Compress(payload []byte) []byte {
-	if len(payload) < minCompressedBytes {
+func Compress(payload []byte) []byte { return deflateFrom(minCompressedBytes, payload) }
+
+// CompressEagerly is Compress for a payload whose bytes matter more than the time, so it leaves only one of a few keys plain.
+func CompressEagerly(payload []byte) []byte {
+	const minBytes = 256
+	return deflateFrom(minBytes, payload)
+}
+
+func deflateFrom(minBytes int, payload []byte) []byte {
+	if len(payload) < minBytes {
 		return append(payload, formPlain)
 	}
 	deflater := deflaterPool.Get().(*flate.Writer)

@@ -112,7 +112,7 @@ func (c *groupedCluster) limitVerifiers(round *grouped.Round, fastest route) int
 
 // RunRound implements grouped.Cluster.
 func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([][]byte, error) {
-	stats, data := RoundStats{Method: round.Method, Candidates: uint64(round.CountSubrequests())}, c.whole
+	stats, data := RoundStats{Method: round.Method, Candidates: uint64(round.CountSubrequests())}, c.whole.selectTasks(round.GetTasks())
 	if round.IsPilot() {
 		data = c.pilot
 	}

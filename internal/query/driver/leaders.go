@@ -64,17 +64,28 @@ func (e *execution) computePartitionLeaderRows(ctx context.Context) (rows [][]va
 	if hasSums {
 		totals = append(totals, plan.Aggregate{Function: plan.Sum, Column: scope.Weight})
 	}
+	search := grouped.LeaderQuery{Ranking: newRanking(query.TopK)}
+	ranksNullSums := search.Ranking.NullSumsFirst && search.Ranking.MinTotal == nil
+	if ranksNullSums {
+		totals = append(totals, plan.Aggregate{Function: plan.Count, Column: scope.Weight})
+	}
 	partitions, err := e.computeMergeable(ctx, query.Filter, scope.GroupBy, totals)
 	if err != nil {
 		return nil, err
 	}
 	slices.SortFunc(partitions, compareRows)
-	groups := listGroups(partitions, indexRows(partitions, len(scope.GroupBy)), len(scope.GroupBy))
+	search.Groups = listGroups(partitions, indexRows(partitions, len(scope.GroupBy)), len(scope.GroupBy))
 	var tiedGroups []int
 	if hasSums {
 		tiedGroups = listTiedGroups(partitions, len(scope.GroupBy)+1)
 	}
-	leaders, err := e.findLeaders(ctx, scope, grouped.LeaderQuery{Ranking: newRanking(query.TopK), Groups: groups}, tiedGroups)
+	var leaders [][]keyed.KeyTotal
+	if ranksNullSums {
+		nullableGroups := listNullableGroups(partitions, search.Groups, len(scope.GroupBy)+len(totals)-1)
+		leaders, err = e.findLeadersWithNullSums(ctx, scope, search, tiedGroups, nullableGroups)
+	} else {
+		leaders, err = e.findLeaders(ctx, scope, search, tiedGroups)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -121,6 +121,7 @@ func fitsExchange(ctx context.Context, requestBytes int) bool {
 
 // RunRound implements topk.Cluster.
 func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte, error) {
+	c = &topKCluster{c.execution, c.scope, c.data.selectTasks(round.Tasks)}
 	stats := RoundStats{Method: round.Method, Candidates: uint64(round.CandidateCount)}
 	if round.Bound > 0 {
 		stats.Bound = strconv.FormatUint(round.Bound, 10)

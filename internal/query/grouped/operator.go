@@ -131,7 +131,10 @@ func (o *Operator) finalizeReports(reports [][]byte) ([]byte, error) {
 }
 
 func (o *Operator) maybeCompress(report []byte) []byte {
-	if o.IsCompressed {
+	switch {
+	case o.IsDeflated:
+		return wire.CompressEagerly(report)
+	case o.IsCompressed:
 		return wire.CompressQuickly(report)
 	}
 	return report

@@ -15,7 +15,9 @@ import (
 // questions of a request itself, and passes the resulting reports to JoinParts.
 
 // IsForLeaders reports whether the request belongs to a search for leaders.
-func (r *Request) IsForLeaders() bool { return r.Kind == kindBound || r.Kind == kindVerify }
+func (r *Request) IsForLeaders() bool {
+	return r.Kind == kindBound || r.Kind == kindVerify || r.Kind == kindNullSums
+}
 
 // IsVerification reports whether the request asks for exact totals, and not for bounds.
 func (r *Request) IsVerification() bool { return r.Kind == kindVerify }

@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/keyed"
+	"github.com/shardstat/shardstat/internal/query/nullsums"
 )
 
 // Kind selects the meaning of a request's subrequests.
@@ -17,6 +18,7 @@ const (
 	kindTextBracket
 	kindBound
 	kindVerify
+	kindNullSums
 )
 
 // Request is one round's question to every task.
@@ -49,6 +51,12 @@ type Request struct {
 	HashBytes    int           `cbor:"8,keyasint,omitempty"`
 	// IsCompressed states that the reports are in the form of wire.CompressQuickly.
 	IsCompressed bool `cbor:"13,keyasint,omitempty"`
+	// IsDeflated goes with IsCompressed, and selects wire.CompressEagerly instead, for keys that are most of a search's bytes.
+	IsDeflated bool `cbor:"21,keyasint,omitempty"`
+	// SkipsNullSums lets a part omit from a verification the keys for which it has no value.
+	SkipsNullSums bool `cbor:"22,keyasint,omitempty"`
+	// Tasks restricts the round to some tasks. Only the driver reads it.
+	Tasks nullsums.TaskRange `cbor:"-"`
 	// Step is zero unless the request has all subrequests of its round. It cannot change a report.
 	Step Step `cbor:"20,keyasint,omitzero"`
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/query/nullsums"
 )
 
 // Cluster runs the rounds of a search.
@@ -49,6 +50,9 @@ func (r *Round) CountSubrequests() int { return len(r.subrequests) }
 
 // IsPilot reports whether the round is for the tasks of the pilot sample only.
 func (r *Round) IsPilot() bool { return r.shared.IsPilot }
+
+// GetTasks returns the tasks of a round that is no pilot.
+func (r *Round) GetTasks() nullsums.TaskRange { return r.shared.Tasks }
 
 // Divide returns up to count requests with about equal volumes. Each has consecutive
 // subrequests, because groups with adjacent keys are adjacent in a segment too.
@@ -108,11 +112,13 @@ func (r *Round) run(ctx context.Context, cluster Cluster, parallelism int) ([][]
 	}
 	// Every group has a record, so exactly one verifier has a section for each subrequest, unless the round leaves out tasks.
 	// A search for percentiles checks that itself, because a guess from a histogram may lie below all values, which no task reports.
+	// A task without a candidate for a NULL sum reports no section.
 	sections, reader, sectionCount := make([][]byte, len(r.subrequests)), newReportReader(finalized), 0
 	for ; reader.section != nil && uint(reader.index) < uint(len(sections)) && sections[reader.index] == nil; reader.advance() {
 		sections[reader.index], sectionCount = reader.section, sectionCount+1
 	}
-	if reader.section != nil || sectionCount < len(sections) && !r.IsPilot() && !r.shared.IsForNumberPercentiles() {
+	hasAllTasks := !r.IsPilot() && r.GetTasks() == nullsums.TaskRange{}
+	if reader.section != nil || sectionCount < len(sections) && hasAllTasks && !r.shared.IsForNumberPercentiles() && !r.shared.IsForNullSums() {
 		return nil, fmt.Errorf("round %q has results for %d of %d subrequests: %w", r.Method, sectionCount, len(sections), wire.ErrMalformed)
 	}
 	return sections, nil

@@ -168,6 +168,9 @@ func (s *verifyScan) addTotal(codes, weightCodes []uint32, start, end int) {
 	if weightCodes != nil {
 		total.Sum, total.Valid = s.part.SumWeights(weightCodes[start:end])
 	}
+	if !total.Valid && s.handler.SkipsNullSums {
+		return
+	}
 	s.codes, s.totals = append(s.codes, codes[start]), append(s.totals, total)
 }
 

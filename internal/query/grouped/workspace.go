@@ -58,6 +58,8 @@ func (w *workspace) getHandler(request *Request, covering *bufferMemory) (sectio
 		return &w.bounds, nil
 	case kindVerify:
 		return &w.verifier, nil
+	case kindNullSums:
+		return nullSumHandler{covering}, nil
 	}
 	return nil, fmt.Errorf("grouped request has unknown kind %d", request.Kind)
 }

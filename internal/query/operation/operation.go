@@ -121,7 +121,11 @@ func (e *Executor) Decode(ctx context.Context, encoded []byte) (collective.Opera
 	case kindGrouped:
 		operator := &groupedOperator{scanner: scans}
 		operator.Context, operator.Parallelism = ctx, e.Parallelism
-		return operator, wire.UnmarshalStrictly(request, &operator.Request)
+		err := wire.UnmarshalStrictly(request, &operator.Request)
+		if operator.IsForNullSums() {
+			return nullSumOperator{operator}, err
+		}
+		return operator, err
 	case kindKeyed:
 		return decodeKeyed(ctx, scans, request)
 	case kindPieces:

@@ -8,11 +8,12 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/nullsums"
 )
 
 // Cluster runs the rounds of a search.
 type Cluster interface {
-	// RunRound returns reports that together cover every task exactly once for
+	// RunRound returns reports that together cover every task of the round exactly once for
 	// each hash of the round's range. They may have passed through Merge, Split and Finalize.
 	// Two rounds may run at once.
 	RunRound(ctx context.Context, round Round) ([][]byte, error)
@@ -22,6 +23,8 @@ type Cluster interface {
 type Round struct {
 	Request Request
 	Volume  Volume
+	// Tasks restricts the round to some tasks.
+	Tasks nullsums.TaskRange
 	// Method, the estimated Bound and the CandidateCount that can reach it describe the round to the user.
 	Method         string
 	Bound          uint64

@@ -57,9 +57,13 @@ func (o *Operator) encodeKeys(entries []keyEntry) []byte {
 
 // encodeKeyReport returns the report with an encoded key list, which it compresses if the keys are text.
 func (o *Operator) encodeKeyReport(head header, list []byte) []byte {
-	if o.Format.IsText && o.CompressesQuickly {
+	switch {
+	case !o.Format.IsText:
+	case o.CompressesQuickly:
 		list = wire.CompressQuickly(list)
-	} else if o.Format.IsText {
+	case o.SkipsNullSums:
+		list = wire.CompressEagerly(list)
+	default:
 		list = wire.Compress(list)
 	}
 	return head.encodeReport(list)
@@ -82,14 +86,14 @@ func (o *Operator) reportKeys(source Source, ranges []keyhash.Range, head header
 // reportFirstKeys lists the task's first MergeLimit keys. A key among the first
 // MergeLimit of all tasks is in the list of every task that has it, so its merged total is exact.
 func (o *Operator) reportFirstKeys(source Source, head header) ([]byte, error) {
-	page := Page{After: o.After, Size: o.MergeLimit, IsDescending: o.Order.LargestKeyFirst, OnlyNullSums: o.OnlyNullSums}
+	page := Page{After: o.After, Size: o.MergeLimit, IsDescending: o.Order.LargestKeyFirst}
 	return o.reportScannedKeys(head, func(visit func([]byte, aggregate.Total)) { source.ScanFirstKeys(page, visit) })
 }
 
 func (o *Operator) reportScannedKeys(head header, scan func(visit func([]byte, aggregate.Total))) (_ []byte, err error) {
 	var writer wire.Writer
 	scan(func(key []byte, total aggregate.Total) {
-		if err != nil || o.hasKeyExcess() && total.Sum.Clamp() <= head.residual {
+		if err != nil || o.SkipsNullSums && !total.Valid || o.hasKeyExcess() && total.Sum.Clamp() <= head.residual {
 			return
 		}
 		head.taskEntryCount++

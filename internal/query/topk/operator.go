@@ -34,6 +34,9 @@ var rangeBufferPool = sync.Pool{New: func() any { return new([]keyhash.Range) }}
 
 // Report answers the request for one task.
 func (o *Operator) Report(source Source) ([]byte, error) {
+	if o.Kind == NullSums {
+		return o.reportNullSums(source)
+	}
 	if report, isDeclined := o.maybeDecline(source); isDeclined {
 		return report, nil
 	}
@@ -76,6 +79,10 @@ func (o *Operator) findTaskResidual(source Source) uint64 {
 
 // Merge combines the reports of disjoint sets of tasks.
 func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
+	if o.Kind == NullSums {
+		page, err := o.mergePages(reports)
+		return encodePage(page), err
+	}
 	if o.Kind == Buckets {
 		head, buckets, err := o.mergeBuckets(reports, false)
 		return head.encodeReport(encodeBuckets(buckets)), err

@@ -92,7 +92,8 @@ func (s *search) resolveZeroTies(ctx context.Context) (bool, error) {
 	if err != nil || isProven || outcome == scanExhausted {
 		return true, err
 	}
-	return s.shuffle(ctx)
+	// A NULL sum can enter best only if it is among the first K keys, which the first page had, or if findNullSums has found it.
+	return s.shuffleKeys(ctx, Request{Range: keyhash.All, SkipsNullSums: true})
 }
 
 // winsTies reports whether best is safe from the keys that have no candidate, given that all keys up to lastKey have been counted.
@@ -121,31 +122,4 @@ func (s *search) resolveTies(ctx context.Context, pageSize int) (bool, error) {
 		return s.isProven() || s.winsTies(page[len(page)-1].Item.key), nil
 	})
 	return outcome != scanIncomplete, err
-}
-
-// findNullSums verifies the first groups whose sum is NULL, if those rank first.
-// No weight bounds them, but every task that has such a key has a NULL sum for it.
-func (s *search) findNullSums(ctx context.Context) (bool, error) {
-	if !s.Order.NullSumsFirst || !s.summary.MayHaveNullSums {
-		return false, nil
-	}
-	hasOnlyNullSums := func(lastKey value.Key) bool {
-		return len(s.best) == s.K && !s.best[s.K-1].Total.Valid && s.Order.compareKeys(s.best[s.K-1].Key.Key, lastKey) <= 0
-	}
-	isProven := false
-	request, pageSize := Request{OnlyNullSums: true}, 2*s.K+s.limits.keyLimit
-	outcome, err := s.scanInKeyOrder(ctx, "NULL sums", request, pageSize, maxOrderedRounds, func(page []keyEntry) (bool, error) {
-		candidates := make([]candidate, len(page))
-		for index, entry := range page {
-			candidates[index] = candidate{prefix: getPrefix(s.Format.hashKey(entry.Item.key), s.bounds.bitCount), upperBound: math.MaxUint64}
-		}
-		slices.SortFunc(candidates, comparePrefixes)
-		err := s.verify(ctx, slices.Compact(candidates))
-		isProven = hasOnlyNullSums(page[len(page)-1].Item.key)
-		return isProven, err
-	})
-	if err == nil && outcome == scanIncomplete {
-		return s.shuffle(ctx)
-	}
-	return isProven, err
 }

@@ -23,7 +23,7 @@ func (r *verificationRecorder) RunRound(_ context.Context, round Round) ([][]byt
 	if round.Method == "verify" {
 		r.hashCounts = append(r.hashCounts, countDistinctPrefixes(round.Request.Selection))
 	}
-	_, rows := r.reportRows(round.Request)
+	_, rows := r.reportRows(round.Request, r.sources)
 	return slices.Concat(rows...), nil
 }
 

@@ -21,6 +21,8 @@ const (
 	Keys
 	// FirstKeys reports the first MergeLimit keys after After, in tie-break order.
 	FirstKeys
+	// NullSums reports the nullsums.Page after After, with at most TaskLimit keys of a task and MergeLimit of several. It has no header.
+	NullSums
 )
 
 // Request is one round's question to every task. Its answer is a pure function
@@ -51,9 +53,10 @@ type Request struct {
 	K     int   `cbor:"10,keyasint,omitempty"`
 	Order Order `cbor:"11,keyasint,omitzero"`
 
-	// After and OnlyNullSums restrict FirstKeys.
-	After        value.Value `cbor:"12,keyasint,omitzero"`
-	OnlyNullSums bool        `cbor:"13,keyasint,omitempty"`
+	// After restricts FirstKeys and NullSums.
+	After value.Value `cbor:"12,keyasint,omitzero"`
+	// SkipsNullSums makes a task omit the keys for which it has no value.
+	SkipsNullSums bool `cbor:"13,keyasint,omitempty"`
 
 	// Rank goes with TaskLimit. See Source.FindResidual.
 	Rank int `cbor:"14,keyasint,omitempty"`

@@ -216,6 +216,11 @@ func (s *search) getProvenBound() uint64 {
 // shuffle counts every key exactly. Its slices allow for a distinct key in every record, whereas the
 // number of pages in key order follows the actual keys. So it first spends a share of its rounds on pages.
 func (s *search) shuffle(ctx context.Context) (bool, error) {
+	return s.shuffleKeys(ctx, Request{Range: keyhash.All})
+}
+
+// shuffleKeys is shuffle for at least the keys that request selects.
+func (s *search) shuffleKeys(ctx context.Context, request Request) (bool, error) {
 	recordCount := float64(s.summary.RecordCount)
 	if s.Method == Planned {
 		const slicesPerPage = 4
@@ -224,7 +229,7 @@ func (s *search) shuffle(ctx context.Context) (bool, error) {
 			return true, err
 		}
 	}
-	return true, s.countExactly(ctx, "shuffle", Request{Range: keyhash.All}, recordCount, recordCount)
+	return true, s.countExactly(ctx, "shuffle", request, recordCount, recordCount)
 }
 
 func (s *search) estimateShuffleBytes() float64 {

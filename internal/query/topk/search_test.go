@@ -158,11 +158,11 @@ func (c *memoryCluster) requireReport(report []byte, err error) []byte {
 	return report
 }
 
-func (c *memoryCluster) reportRows(request Request) (*Operator, [][][]byte) {
+func (c *memoryCluster) reportRows(request Request, sources []*memorySource) (*Operator, [][][]byte) {
 	operator := &Operator{Format: c.format}
 	require.NoError(c.t, wire.Unmarshal(wire.Marshal(request), &operator.Request))
 	var reports [][]byte
-	for _, source := range c.sources {
+	for _, source := range sources {
 		reports = append(reports, c.requireReport(operator.Report(source)))
 	}
 	return operator, slices.Collect(slices.Chunk(reports, 1+c.random.IntN(4)))
@@ -172,9 +172,13 @@ func (c *memoryCluster) RunRound(_ context.Context, round Round) ([][]byte, erro
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.methods = append(c.methods, strings.TrimLeft(round.Method, "0123456789"))
+	sources := c.sources
+	if round.Tasks.End > 0 {
+		sources = sources[round.Tasks.Start:round.Tasks.End]
+	}
 	var results [][]byte
 	if !round.Request.IsDivisible() || c.random.IntN(2) == 0 {
-		operator, rows := c.reportRows(round.Request)
+		operator, rows := c.reportRows(round.Request, sources)
 		for _, row := range rows {
 			results = append(results, c.requireReport(operator.Merge(row)))
 		}
@@ -185,7 +189,7 @@ func (c *memoryCluster) RunRound(_ context.Context, round Round) ([][]byte, erro
 	columns, err := round.Request.Divide(columnCount)
 	require.NoError(c.t, err)
 	for _, column := range columns {
-		operator, rows := c.reportRows(column)
+		operator, rows := c.reportRows(column, sources)
 		inputs := make([][][]byte, 1+c.random.IntN(4))
 		for _, row := range rows {
 			pieces, err := operator.Split(row, len(inputs))
@@ -325,7 +329,7 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 		requireGroups(t, findExpectedGroups(slices.Concat(tasks...), query), result.Groups, seed, cluster)
 	}
 	for _, method := range []string{
-		"verify", "tighten", "threshold", "threshold sample", "pilot", "-bit buckets", "refine", "verify slice", "ties", "NULL sums", "shuffle",
+		"verify", "tighten", "threshold", "threshold sample", "pilot", "-bit buckets", "refine", "verify slice", "ties", "NULL sums", "values", "shuffle",
 	} {
 		require.Positive(t, lastMethods[method], "no seed reached %s", method)
 	}

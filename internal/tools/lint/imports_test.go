@@ -76,7 +76,7 @@ func isWithin(directory string, roots []string) bool {
 func TestPackagesDependOnlyOnTheirLowerLayers(t *testing.T) {
 	const (
 		model      = "base model rpc "
-		algorithms = "query/aggregate query/expression query/grouped query/keyed query/narrowing query/plan query/postprocess " +
+		algorithms = "query/aggregate query/expression query/grouped query/keyed query/narrowing query/nullsums query/plan query/postprocess " +
 			"query/rank query/records query/topk query/weightbound "
 	)
 	// A rule covers the named directories and everything below them.
@@ -175,7 +175,7 @@ func TestAlgorithmsPerformNoIO(t *testing.T) {
 		"io/fs", "net", "net/http", "os", "os/exec", "syscall")
 	packages := loadModule(t)
 	directories := listInternal("catalog/placement catalog/state model/batch storage/segment " +
-		"query/aggregate query/expression query/grouped query/keyed query/narrowing query/plan query/postprocess query/rank " +
+		"query/aggregate query/expression query/grouped query/keyed query/narrowing query/nullsums query/plan query/postprocess query/rank " +
 		"query/sql query/topk query/weightbound")
 	for directory := range packages {
 		if isWithin(directory, listInternal("query/dayscan query/scan")) {

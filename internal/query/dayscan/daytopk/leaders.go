@@ -75,8 +75,11 @@ func (l *Leaders) Close() {
 func (l *Leaders) Report(ctx context.Context, operator *grouped.Operator, recordCount uint64) (_ []byte, err error) {
 	defer segment.RecoverReadError(&err)
 	// A key whose sum is NULL then ranks first, and may be in any tier.
-	if operator.Ranking.NullSumsFirst && slices.ContainsFunc(l.days, func(d *groupedDay) bool { return d.weight != nil && d.weight.HasNulls }) {
+	if (operator.Ranking.NullSumsFirst || operator.IsForNullSums()) && slices.ContainsFunc(l.days, func(d *groupedDay) bool { return d.weight != nil && d.weight.HasNulls }) {
 		return nil, dayscan.ErrUnused
+	}
+	if operator.IsForNullSums() {
+		return operator.JoinParts(l.reportAdded(ctx, operator), recordCount)
 	}
 	request := newLeaderRequest(operator)
 	if operator.IsVerification() {

@@ -36,6 +36,7 @@ var (
 	LargeGroups       = newPoint("search the large groups separately")
 	OuterSlices       = newPoint("merge the outer groups in slices")
 	ExchangeLeaders   = newPoint("exchange all keys instead of a search for leaders")
+	RankNullSums      = newPoint("rank NULL sums by bounds instead of a search of their own")
 	SingleGroups      = newPoint("search for the leaders of single groups")
 )
 
@@ -45,5 +46,6 @@ var (
 	LargeGroupRecords = newPoint("records of a large group")
 	NodeBytes         = newPoint("bytes of a round on one node")
 	ChunkBytes        = newPoint("bytes of groups that are expanded at once")
+	VisitBytes        = newPoint("bytes of the partitions that a task reads at once")
 	HistogramBytes    = newPoint("bytes of the driver's histograms")
 )

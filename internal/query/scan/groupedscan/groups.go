@@ -1,7 +1,8 @@
 // Package groupedscan implements grouped.Source on a task's segments, for the searches that find percentiles or leaders in all groups
 // at once.
 //
-// Each segment is one grouped.Part. Every matching row belongs to exactly one group of its part, and a part gives the same counts and
+// Each segment is one grouped.Part, or several if its partition would not fit the memory.
+// Every matching row belongs to exactly one group of its part, and a part gives the same counts and
 // totals whether it reads a partition of its rows or streams them. The guarantees of package scan apply.
 package groupedscan
 
@@ -55,7 +56,7 @@ type Groups struct {
 }
 
 type groupedPart struct {
-	rowfilter.SelectedPart
+	partChunk
 	// mutex is held while the partition or the stream is built, and during a pass of the stream. Each is nil unless it is kept,
 	// which requires that the selection is, since they refer to it.
 	mutex     sync.Mutex
@@ -72,9 +73,11 @@ func NewGroups(ctx context.Context, input scan.Input, columns Columns) (_ *Group
 	if err != nil {
 		return nil, err
 	}
-	g := &Groups{input: input, columns: columns, parts: make([]groupedPart, len(selections)), visits: newVisitLimiter(memory.GetReservation(ctx))}
-	for index, rows := range selections {
-		g.parts[index].SelectedPart = rows
+	g := &Groups{input: input, columns: columns, visits: newVisitLimiter(memory.GetReservation(ctx))}
+	for _, selected := range selections {
+		for _, chunk := range g.dividePart(ctx, selected) {
+			g.parts = append(g.parts, groupedPart{partChunk: chunk})
+		}
 	}
 	return g, nil
 }
@@ -106,7 +109,7 @@ func (s groupedSource) ScanParts(mayStream bool, visit func(index int, part grou
 }
 
 func (s groupedSource) visitPart(part *groupedPart, mayStream bool, visit func(grouped.Part) error) error {
-	rows, releaseRows := part.LoadRows(s.ctx, &s.input)
+	rows, releaseRows := part.loadRows(s.ctx, &s.input)
 	defer releaseRows()
 	allowance, scratch := memory.NewAllowance(s.ctx), memory.NewAllowance(s.ctx)
 	var temporary *groupPartition

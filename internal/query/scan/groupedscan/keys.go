@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/radix"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
@@ -114,7 +115,31 @@ func (r *keyReader) hashCode(code uint32) uint64 {
 	if r.numbered == nil {
 		return uint64(hash)
 	}
-	return uint64(hash)<<tupleHashBits | uint64(r.hasher.Truncate(xxh3.Hash(earlierCells)))>>(keyhash.Bits-tupleHashBits)
+	return hashTuple(r.hasher, earlierCells, hash)
+}
+
+func hashTuple(hasher keyhash.Hasher, earlierCells aggregate.GroupKey, lastHash keyhash.Hash) uint64 {
+	return uint64(lastHash)<<tupleHashBits | uint64(hasher.Truncate(xxh3.Hash(earlierCells)))>>(keyhash.Bits-tupleHashBits)
+}
+
+// HashKey returns the result of grouped.KeyReader.HashCodes for the code whose cells are key.
+func (c *Columns) HashKey(hasher keyhash.Hasher, key aggregate.GroupKey) uint64 {
+	lastCell := key
+	for range len(c.Keys) - 1 {
+		_, lastCell = lastCell.Cut()
+	}
+	var hash keyhash.Hash
+	switch content, isValid := lastCell.GetContent(); {
+	case !isValid:
+	case c.Keys[len(c.Keys)-1].Column.Type == value.Text:
+		hash = hasher.HashText(content)
+	default:
+		hash = hasher.HashInt(value.Key(content).Int())
+	}
+	if !c.isTuple() {
+		return uint64(hash)
+	}
+	return hashTuple(hasher, key[:len(key)-len(lastCell)], hash)
 }
 
 // matchHashes returns a pooled set of at least the codes with any of hashes, among those below codeLimit.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
+	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 )
 
 // A reader and its user copy the codes and the weights of one group at a time.
@@ -22,7 +24,7 @@ type visitLimiter struct {
 func newVisitLimiter(reservation *memory.Reservation) visitLimiter {
 	// The partitions that are kept may take over half of the memory.
 	const visitDivisor = 3
-	maxBytes := reservation.GetMaxBytes() / visitDivisor
+	maxBytes := int64(choice.Limit(choice.VisitBytes, int(reservation.GetMaxBytes()/visitDivisor)))
 	return visitLimiter{semaphore.NewWeighted(maxBytes), maxBytes}
 }
 
@@ -46,14 +48,19 @@ func (s groupedSource) estimateVisitBytes(part *groupedPart) int64 {
 	if part.partition != nil {
 		return int64(part.partition.maxGroupRows) * copiedRowBytes
 	}
-	source, keys := part.Segment, s.columns.Keys
+	return s.columns.estimateFirstVisitBytes(&part.SelectedPart)
+}
+
+// estimateFirstVisitBytes is estimateVisitBytes for a part without a kept partition.
+func (c *Columns) estimateFirstVisitBytes(part *rowfilter.SelectedPart) int64 {
+	source, keys := part.Segment, c.Keys
 	builtRows, groupRows := part.RowCount, part.RowCount
-	if groupBy := s.columns.GroupBy; len(groupBy) == 1 && groupBy[0].Bucket == nil {
+	if groupBy := c.GroupBy; len(groupBy) == 1 && groupBy[0].Bucket == nil {
 		column, runs := source.GetColumn(groupBy[0].Column.ID), source.OpenRuns()
 		groupRows = min(groupRows, max(column.GetMaxCount(), column.NullCount))
-		if runs != nil && column == runs.Cluster && !s.columns.isTuple() && (len(keys) == 0 || source.GetColumn(keys[0].Column.ID) == runs.Key) {
+		if runs != nil && column == runs.Cluster && !c.isTuple() && (len(keys) == 0 || source.GetColumn(keys[0].Column.ID) == runs.Key) {
 			builtRows = min(builtRows, source.CountRows()-runs.RowCount)
 		}
 	}
-	return s.columns.estimateBuildBytes(builtRows, 0) + int64(groupRows)*copiedRowBytes
+	return c.estimateBuildBytes(builtRows, 0) + int64(groupRows)*copiedRowBytes
 }
