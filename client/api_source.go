@@ -26,6 +26,8 @@ type FollowerStatus struct {
 	HeartbeatTime time.Time `json:"heartbeat_time"`
 	// IsStarting is set until the first finished poll. HeartbeatTime is then that of the first start.
 	IsStarting bool `json:"starting,omitempty"`
+	// IsRestored is set from a restore until a heartbeat with the current Table.Epoch. The follower may have lost records meanwhile.
+	IsRestored bool `json:"restored,omitempty"`
 }
 
 // Heartbeat is the body of PUT /v1/tables/{table}/followers/{id}.
@@ -34,6 +36,8 @@ type Heartbeat struct {
 	Name   string `json:"name"`
 	// IsStart only adds a follower that is not listed yet. It renews no heartbeat.
 	IsStart bool `json:"start,omitempty"`
+	// Epoch is the Table.Epoch that the follower has read before it last compared its commits with the catalog.
+	Epoch uint64 `json:"epoch,omitempty,string"`
 }
 
 // RejectAcceptance is the body of PUT /v1/tables/{table}/accepted-rejects.

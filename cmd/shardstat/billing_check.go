@@ -55,9 +55,9 @@ func (c *billingCheck) formatAge(instant *time.Time) string {
 	return formatDuration(max(0, c.now.Sub(*instant)).Truncate(time.Second)) + " ago"
 }
 
-// isStopped also holds for a heartbeat that is as far in the future, which a reset of the catalog's time can leave.
+// isStopped also holds after a restore, and for a heartbeat that is as far in the future, which a reset of the catalog's time can leave.
 func (c *billingCheck) isStopped(follower client.FollowerStatus) bool {
-	return c.now.Sub(follower.HeartbeatTime).Abs() >= c.staleAge
+	return follower.IsRestored || c.now.Sub(follower.HeartbeatTime).Abs() >= c.staleAge
 }
 
 func hasUnacceptedRejects(source client.SourceStatus) bool {
@@ -89,8 +89,12 @@ func (c *billingCheck) hasRows() bool {
 func (c *billingCheck) newStoppedFollowerTable() *textTable {
 	table := newTextTable("table", "stopped follower", "source", "log", "last heartbeat")
 	for _, follower := range c.followers {
+		heartbeatAge := c.formatAge(&follower.HeartbeatTime)
+		if follower.IsRestored {
+			heartbeatAge += ", not confirmed since the restore"
+		}
 		if c.isStopped(follower) {
-			table.addRow(follower.Table, follower.ID, follower.Source, follower.Name, c.formatAge(&follower.HeartbeatTime))
+			table.addRow(follower.Table, follower.ID, follower.Source, follower.Name, heartbeatAge)
 		}
 	}
 	return table

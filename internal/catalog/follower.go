@@ -21,6 +21,8 @@ type Follower struct {
 	HeartbeatTime int64 `cbor:"5,keyasint,omitempty"`
 	// IsStarting is set until the first finished poll. HeartbeatTime is then that of the first start.
 	IsStarting bool `cbor:"6,keyasint,omitempty"`
+	// IsRestored is set from a restore until a heartbeat with the current epoch.
+	IsRestored bool `cbor:"7,keyasint,omitempty"`
 }
 
 // FollowerUpdate stores Follower with the current time or, with IsDeletion, deletes it. The table need not exist.
@@ -29,6 +31,8 @@ type FollowerUpdate struct {
 	// IsStart leaves a stored follower unchanged, so that one which fails after each start does not appear to be running.
 	IsStart    bool `cbor:"2,keyasint,omitempty"`
 	IsDeletion bool `cbor:"3,keyasint,omitempty"`
+	// Epoch is the catalog's epoch before the follower last compared its commits with the catalog, or 0.
+	Epoch Revision `cbor:"4,keyasint,omitempty"`
 }
 
 // Validate returns errcode.InvalidInput if the update must not be proposed.

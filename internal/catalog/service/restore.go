@@ -101,7 +101,7 @@ func (s *Service) beginRestoreAttempt(ctx context.Context, replaced state.Restor
 
 // AddPair adds a pair of Export.VisitPairs.
 func (i *Restore) AddPair(ctx context.Context, pair kv.Pair) error {
-	for _, converted := range state.ConvertExportedPair(pair) {
+	for _, converted := range state.ConvertExportedPair(state.InvalidateLoaderReport(pair)) {
 		if err := i.addConvertedPair(ctx, converted); err != nil {
 			return err
 		}

@@ -19,10 +19,13 @@ type UpdateFollower struct {
 func (c *UpdateFollower) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
 	follower := c.Update.Follower
 	key := append(newFollowerPrefix(follower.Table), follower.ID...)
+	stored := getRecord[catalog.Follower](tx.store, key)
 	switch {
 	case c.Update.IsDeletion:
 		tx.store.Delete(key)
-	case !c.Update.IsStart || tx.store.Get(key) == nil:
+	case !c.Update.IsStart || stored == nil:
+		// A heartbeat that was sent before the restore may be retried after it.
+		follower.IsRestored = stored != nil && stored.IsRestored && c.Update.Epoch != tx.LastEpoch
 		follower.HeartbeatTime, follower.IsStarting = tx.now, c.Update.IsStart
 		tx.store.Put(key, wire.Marshal(&follower))
 	}

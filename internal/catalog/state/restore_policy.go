@@ -57,7 +57,7 @@ var policiesByPrefix = map[keyPrefix]restorePolicy{
 	skippedExtentsPrefix:   keepBackup,
 	issuedExtentsPrefix:    keepBackup,
 	followerMarkPrefix:     keepBackup,
-	followerPrefix:         keepBackup, // A follower is listed as stopped until it writes to the target.
+	followerPrefix:         keepBackup, // See InvalidateLoaderReport.
 	batchLoadPrefix:        keepBackup,
 	batchRejectsPrefix:     keepBackup,
 	retractionsPrefix:      keepBackup,

@@ -151,6 +151,7 @@ func (p *Poller) pollWithHeartbeat(ctx context.Context, isFull bool, heartbeat *
 	if err := p.pollObjects(ctx, isFull); err != nil {
 		return err
 	}
+	heartbeat.ConfirmEpoch(p.index.epoch)
 	return heartbeat.ReportPoll(ctx)
 }
 

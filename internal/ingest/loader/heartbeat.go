@@ -21,6 +21,8 @@ type Heartbeat struct {
 	id, name  string
 	isStarted bool
 	sentAt    time.Time
+	// epoch is the argument of the last ConfirmEpoch.
+	epoch uint64
 }
 
 // NewHeartbeat returns the Heartbeat of the followers of this source that read location, which is an absolute path or a URL.
@@ -38,6 +40,13 @@ func (h *Heartbeat) ReportStart(ctx context.Context) error {
 	return err
 }
 
+// ConfirmEpoch records that the catalog of epoch has each commit of the follower, or lists it as lost. The next ReportPoll sends a new epoch at once.
+func (h *Heartbeat) ConfirmEpoch(epoch uint64) {
+	if epoch != h.epoch {
+		h.epoch, h.sentAt = epoch, time.Time{}
+	}
+}
+
 // ReportPoll follows each successful poll. It sends at most one heartbeat in heartbeatInterval.
 func (h *Heartbeat) ReportPoll(ctx context.Context) error {
 	now := h.loader.getTime()
@@ -53,5 +62,6 @@ func (h *Heartbeat) ReportPoll(ctx context.Context) error {
 
 func (h *Heartbeat) sendHeartbeat(ctx context.Context, isStart bool) error {
 	config := &h.loader.config
-	return config.Cluster.SendHeartbeat(ctx, config.Table, h.id, client.Heartbeat{Source: formatLabel(config.Source), Name: h.name, IsStart: isStart})
+	heartbeat := client.Heartbeat{Source: formatLabel(config.Source), Name: h.name, IsStart: isStart, Epoch: h.epoch}
+	return config.Cluster.SendHeartbeat(ctx, config.Table, h.id, heartbeat)
 }

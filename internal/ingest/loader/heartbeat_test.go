@@ -89,3 +89,28 @@ func TestConcurrentCommandsDoNotMixTheirOptionsInOneLoad(t *testing.T) {
 	require.Equal(t, []string{client.LoadIncomplete}, runner.listOpenStates())
 	require.NotContains(t, runner.listNumbers(runner.table, "status"), 2)
 }
+
+func TestRestoredFollowerIsListedUntilItHasStoredTheLostLines(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each restore starts a cluster")
+	}
+	t.Parallel()
+	runner := &scriptRunner{fixture: newFixture(t, startCluster(t))}
+	isListed := func() bool {
+		report, err := runner.cluster.GetSourceReport(t.Context(), runner.table)
+		require.NoError(t, err)
+		require.Len(t, report.Followers, 1)
+		return report.Followers[0].IsRestored || len(report.IncompleteLoads) > 0
+	}
+	runner.runLines("write access.log 0..100", "follow access.log", "backup", "append access.log 100..200", "poll 10")
+	require.False(t, isListed())
+	runner.runLine("restore")
+	require.True(t, isListed())
+	for range 2*rollbackCheckPolls + 1 {
+		if runner.runLine("poll"); !isListed() {
+			runner.runLine("expect 0..200")
+			return
+		}
+	}
+	require.Fail(t, "the follower is still listed after two comparisons")
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // A follower knows the confirmed offset of each load of its log. If the catalog lacks one, as after a restore, the follower
@@ -99,24 +100,44 @@ func (f *follower) listLostOffsets(ctx context.Context, offsets []confirmedOffse
 
 // checkCatalog finds what has changed the catalog while the follower had nothing to commit: a restore, a new table or another follower.
 func (f *follower) checkCatalog(ctx context.Context) error {
-	if err := f.readMark(ctx); err != nil {
+	// The epoch is read first, so that a restore during the comparison is compared again.
+	table, tableErr := f.config.Cluster.GetTable(ctx, f.config.Table)
+	if err := cmp.Or(f.readMark(ctx), tableErr); err != nil {
 		return err
 	}
-	tableID, err := f.getTableID(ctx)
-	if err != nil {
-		return err
-	}
+	tableID := schema.TableID(table.ID)
 	if slices.ContainsFunc(f.knownOffsets, func(known confirmedOffset) bool { return known.tableID != tableID }) {
 		f.notify("%s: table %q has been replaced; loading the files of the log again", f.path, f.config.Table)
 		f.knownOffsets = slices.DeleteFunc(f.knownOffsets, func(known confirmedOffset) bool { return known.tableID != tableID })
 		f.lastCommit = confirmedOffset{}
 		f.resubmitFiles()
 	}
-	if err := f.checkLatestOffsets(ctx); err != nil || len(f.knownOffsets) == 0 {
+	if err := f.checkLatestOffsets(ctx); err != nil || table.Epoch == f.heartbeat.epoch {
 		return err
 	}
-	// Another loader may have repeated the last commit, so the earlier ones are checked in turn.
-	return f.checkOffsets(ctx, []confirmedOffset{f.knownOffsets[f.pollCount/rollbackCheckPolls%len(f.knownOffsets)]})
+	// Another loader may have repeated the last commit, so a new epoch requires a check of the earlier ones.
+	if err := f.checkAllOffsets(ctx); err != nil {
+		return err
+	}
+	if f.needsSearch { // Files have been resubmitted, and are not stored yet.
+		return nil
+	}
+	f.heartbeat.ConfirmEpoch(table.Epoch)
+	return nil
+}
+
+// checkAllOffsets is checkOffsets for f.knownOffsets, with one request for those that the log's loads still have.
+func (f *follower) checkAllOffsets(ctx context.Context) error {
+	loads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, formatLabel(f.config.Source), f.log.getLabel())
+	if err != nil {
+		return err
+	}
+	loadByID := map[string]client.Load{}
+	for _, load := range loads {
+		loadByID[load.ID] = load
+	}
+	isStored := func(known confirmedOffset) bool { return known.isContainedIn(loadByID[known.loadID]) }
+	return f.checkOffsets(ctx, slices.DeleteFunc(slices.Clone(f.knownOffsets), isStored))
 }
 
 // resubmitFiles makes the next poll treat every file of the log as new.

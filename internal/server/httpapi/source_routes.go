@@ -36,7 +36,7 @@ func (a loadAPI) getSourceReport(ctx context.Context, incoming *request) (any, e
 func convertFollower(follower catalog.Follower) client.FollowerStatus {
 	return client.FollowerStatus{
 		Table: follower.Table, ID: follower.ID, Source: follower.Source, Name: follower.Name, HeartbeatTime: time.UnixMicro(follower.HeartbeatTime).UTC(),
-		IsStarting: follower.IsStarting,
+		IsStarting: follower.IsStarting, IsRestored: follower.IsRestored,
 	}
 }
 
@@ -49,7 +49,8 @@ func (a loadAPI) updateFollower(ctx context.Context, incoming *request) (any, er
 		}
 	}
 	follower := catalog.Follower{Table: incoming.PathValue("table"), ID: incoming.PathValue("id"), Source: body.Source, Name: body.Name}
-	reply, err := a.catalog.UpdateFollower(ctx, &catalog.FollowerUpdate{Follower: follower, IsStart: body.IsStart, IsDeletion: isDeletion})
+	update := &catalog.FollowerUpdate{Follower: follower, IsStart: body.IsStart, IsDeletion: isDeletion, Epoch: catalog.Revision(body.Epoch)}
+	reply, err := a.catalog.UpdateFollower(ctx, update)
 	if isDeletion {
 		service.WriteAuditLine(ctx, a.logger, err, "accept follower", "table", follower.Table, "follower", follower.ID)
 	}
