@@ -33,7 +33,7 @@ type Load struct {
 	Times *TimeRange `json:"times,omitempty"`
 	// IsTimeRangeEstimated is set if Times may be wider than the records, because an earlier release has stored some.
 	IsTimeRangeEstimated bool `json:"times_estimated,omitempty"`
-	// RejectCount is the number of quarantined records. It omits those of releases before 0.4.0.
+	// RejectCount is the number of quarantined records. Of releases before 0.4.0, it has those that were stored at the upgrade.
 	RejectCount uint64 `json:"rejects,omitempty"`
 	// AcceptedRejectCount is the part of RejectCount that AcceptRejects has accepted.
 	AcceptedRejectCount uint64 `json:"accepted_rejects,omitempty"`

@@ -39,7 +39,7 @@ type Load struct {
 	IsTimeRangeEstimated bool `cbor:"71,keyasint,omitempty"`
 	// HashedRecordCount is the number of records with a line hash.
 	HashedRecordCount uint64 `cbor:"72,keyasint,omitempty"`
-	// RejectCount is the number of quarantined records. It omits those of releases before 0.4.0.
+	// RejectCount is the number of quarantined records. Of releases before 0.4.0, it has those that were stored at the upgrade.
 	RejectCount uint64 `cbor:"140,keyasint,omitempty"`
 	// AcceptedRejectCount is the part of RejectCount that an operator has accepted.
 	AcceptedRejectCount uint64 `cbor:"142,keyasint,omitempty"`

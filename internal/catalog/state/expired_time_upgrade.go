@@ -8,6 +8,7 @@ import (
 
 // maybeBoundQuarantinedTimes runs in the first command of version 5, and after the restore of an earlier release's backup.
 // Those releases did not record why a record was quarantined, so each reject counts as just before the cutoff of its commit.
+// It also counts the rejects that they did not.
 func (tx *transaction) maybeBoundQuarantinedTimes() {
 	if tx.version < version5 || tx.HasQuarantinedTimes {
 		return
@@ -15,7 +16,11 @@ func (tx *transaction) maybeBoundQuarantinedTimes() {
 	tx.HasQuarantinedTimes = true
 	history := tx.readNameHistory(tx.store)
 	for _, t := range tx.tables {
-		if len(t.Cutoffs) > 0 && !t.isPurged() {
+		if t.isPurged() {
+			continue
+		}
+		tx.countStoredRejects(t, history)
+		if len(t.Cutoffs) > 0 {
 			tx.boundQuarantinedTimes(t, history)
 		}
 	}
@@ -38,7 +43,7 @@ func (tx *transaction) boundQuarantinedTimes(t *table, history nameHistory) {
 			continue
 		}
 		for _, listed := range rejects.entries {
-			for load := range tx.listLoadsWithRejects(t.getID(), listed.extent) {
+			for load := range tx.countRejectsByLoad(t.getID(), listed.extent) {
 				hasStoredRejects[load] = true
 				recordCutoff(load, t.getHighestCutoff(listed.extent.FirstCommit, listed.extent.Time))
 			}
@@ -51,19 +56,19 @@ func (tx *transaction) boundQuarantinedTimes(t *table, history nameHistory) {
 	}
 }
 
-// listLoadsWithRejects returns the loads of owner that have unretracted rejects in e, with "" for the batches without a load.
-func (tx *transaction) listLoadsWithRejects(owner schema.TableID, e *extent) map[string]bool {
-	hasRejects := map[string]bool{}
+// countRejectsByLoad counts the unretracted rejects in e of each load of owner, with "" for the batches without a load.
+func (tx *transaction) countRejectsByLoad(owner schema.TableID, e *extent) map[string]uint64 {
+	countByLoad := map[string]uint64{}
 	for batch := range tx.listBatches(e) {
 		table, load, hasOwner := catalog.ParseRejectsLoadID(batch.load)
 		if !hasOwner { // A release before 0.3.0 has stored the batch.
 			table, load = owner, batch.load
 		}
 		if table == owner && e.findRetraction(batch.sequence) == nil {
-			hasRejects[load] = true
+			countByLoad[load] += batch.size.RecordCount
 		}
 	}
-	return hasRejects
+	return countByLoad
 }
 
 // getHighestCutoff returns the highest cutoff of t from startRevision until endTime.
