@@ -16,7 +16,7 @@ type UpdateFollower struct {
 	Update catalog.FollowerUpdate `cbor:"1,keyasint"`
 }
 
-func (c *UpdateFollower) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *UpdateFollower) apply(tx *transaction) (any, error) {
 	follower := c.Update.Follower
 	key := append(newFollowerPrefix(follower.Table), follower.ID...)
 	stored := getRecord[catalog.Follower](tx.store, key)
