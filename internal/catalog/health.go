@@ -1,5 +1,7 @@
 package catalog
 
+import "github.com/shardstat/shardstat/internal/model/snapshot"
+
 // Health is what a worker reports about itself in each heartbeat.
 type Health struct {
 	// IsDiskFull excludes the worker from new extents and from repairs. A worker sets it while
@@ -11,8 +13,8 @@ type Health struct {
 	Version string `cbor:"4,keyasint,omitempty"`
 	// LacksRepairSpace means that a copy did not fit the disk lately, although appends may.
 	LacksRepairSpace bool `cbor:"9,keyasint,omitempty"`
-	// IsAtFillLimit means that the worker has lately refused a new copy in order to keep room for appends. That is no reason for NeedsSpace.
-	IsAtFillLimit bool `cbor:"12,keyasint,omitempty"`
+	// RefusedExtents lists the copies that the worker has lately refused, for that reason or to keep room for appends.
+	RefusedExtents []snapshot.ExtentID `cbor:"14,keyasint,omitempty"`
 	// IsDiskFailing means that the cause of IsDiskFull is a disk that hangs or returns errors.
 	IsDiskFailing bool `cbor:"10,keyasint,omitempty"`
 	// IsPartlyHung means that the only cause of IsDiskFailing is a hung call, while the worker's probe file passes.

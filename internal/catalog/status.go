@@ -34,7 +34,8 @@ type Status struct {
 	Unavailable []UnavailableRange
 	// RepairCount counts the copies that are queued or being fetched on workers that are up.
 	RepairCount int
-	// NoSpaceCount counts the extents whose next copy would fill every possible target beyond placement.MaxFillPercent. Only the leader knows it.
+	// NoSpaceCount counts the extents that lack a copy or a zone, whose next copy would fill
+	// every possible target beyond placement.MaxFillPercent. Only the leader knows it.
 	NoSpaceCount int
 	// MaxReplicaCount is the highest number of copies that an extent needs.
 	MaxReplicaCount int

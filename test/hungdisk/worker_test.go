@@ -109,6 +109,7 @@ func (c *cluster) checkHungWorker(kind string) {
 	if isRead {
 		c.waitUntil(deadline, "the unreadable copy is replaced", func() bool { return len(c.listOtherHolders(extent)) == 2 })
 	}
+	time.Sleep(time.Until(deadline)) // Each part of the load meets the hung disk.
 
 	require.NoError(c.t, c.Coordinators[0].GetCatalog().SetDraining(c.ctx, c.getStatus().Workers[partnerIndex].Peer.Name, true))
 	c.waitUntil(time.Now().Add(workerTimeLimit), "the partner is drained", func() bool { return c.getStatus().Workers[partnerIndex].IsDrained })

@@ -21,3 +21,9 @@ func adviseKernel(file *os.File, offset, size int64, advice int) {
 		_ = connection.Control(func(descriptor uintptr) { _ = unix.Fadvise(int(descriptor), offset, size, advice) })
 	}
 }
+
+// ReadCachedAt fills buffer from the operating system's cache of a file, and reports whether that had all the bytes. It does not wait for the disk.
+func ReadCachedAt(descriptor uintptr, buffer []byte, offset int64) (isComplete bool) {
+	readBytes, err := unix.Preadv2(int(descriptor), [][]byte{buffer}, offset, unix.RWF_NOWAIT)
+	return err == nil && readBytes == len(buffer)
+}

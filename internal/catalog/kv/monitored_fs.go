@@ -137,8 +137,17 @@ type monitoredFile struct {
 	name string
 }
 
-// ReadAt reads into a buffer of its own, because Pebble frees buffer once a hung read has failed.
+// readCachedAt spares most reads the goroutine of readUnlessHung.
+func (f *monitoredFile) readCachedAt(buffer []byte, offset int64) (isComplete bool) {
+	defer f.fs.beginCall("read", f.name).End()
+	return f.Fd() != pebblevfs.InvalidFd && vfs.ReadCachedAt(f.Fd(), buffer, offset)
+}
+
+// ReadAt has the disk fill a buffer of its own, because Pebble frees buffer once a hung read has failed.
 func (f *monitoredFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.readCachedAt(buffer, offset) {
+		return len(buffer), nil
+	}
 	private := make([]byte, len(buffer))
 	read := func() (int, error) { return f.File.ReadAt(private, offset) }
 	readBytes, err := readUnlessHung(f.fs, vfs.Call{Operation: "read", Name: f.name, ByteCount: int64(len(buffer))}, read, nil)

@@ -38,21 +38,23 @@ func (p *Planner) planMove(extent *Extent, summary *copySummary) Repair {
 	if !p.isMisplaced(extent, summary) {
 		return Repair{}
 	}
-	expected, lacksSpace := summary.listExpected(), false
+	expected, isBlocked := summary.listExpected(), false
 	for _, id := range extent.Copyset.GetPrefix(extent.ReplicaCount) {
-		if extent.hasCopy(id) || !p.canStartMove(id) || !slices.Contains(p.chooseBestCopies(extent, append(slices.Clip(expected), id)), id) {
-			continue
-		}
-		if p.hasSpace(&p.workers[id], extent.RawBytes) {
+		switch {
+		case extent.hasCopy(id) || !p.canStartMove(id):
+		case !slices.Contains(p.chooseBestCopies(extent, append(slices.Clip(expected), id)), id):
+			isBlocked = true
+		case p.hasSpace(id, extent):
 			return p.maybeQueueMove(extent, id)
+		case p.workers[id].countFetches() == 0: // A running fetch counts both in the queue and on the disk.
+			isBlocked = true
 		}
-		lacksSpace = true
 	}
 	if !p.lacksZone(extent, summary) {
-		return Repair{LacksSpace: lacksSpace}
+		return Repair{IsMoveBlocked: isBlocked}
 	}
 	return p.planCopy(extent, summary, func(id snapshot.WorkerID, candidate *workerLoad) bool {
-		return p.countInZone(expected, candidate.Zone) == 0 && p.canStartMove(id) && candidate.incompleteCount < fetchesPerTarget
+		return p.countInZone(expected, candidate.Zone) == 0 && p.canStartMove(id) && candidate.countFetches() < fetchesPerTarget
 	})
 }
 
@@ -63,7 +65,7 @@ func (p *Planner) canStartMove(target snapshot.WorkerID) bool {
 
 // maybeQueueMove keeps the queue of target short, because repairs avoid a worker with a long one.
 func (p *Planner) maybeQueueMove(extent *Extent, target snapshot.WorkerID) Repair {
-	if p.workers[target].incompleteCount >= fetchesPerTarget {
+	if p.workers[target].countFetches() >= fetchesPerTarget {
 		return Repair{}
 	}
 	return p.maybeQueueCopy(extent, target)

@@ -226,17 +226,22 @@ func TestAbsentWorkerLosesOnlyRecentAndIncompleteCopies(t *testing.T) {
 	require.Equal(t, replacement, planRepair(topology, []Copy{{Worker: 0, IsIncomplete: true}, {Worker: 1}}, false, states))
 }
 
+// planRefusedRepair plans an extent with two copies on Verified workers, of which those in refusedBy have refused it.
+func planRefusedRepair(topology *Topology, copies []Copy, refusedBy ...snapshot.WorkerID) Repair {
+	states := slices.Repeat([]CopyVerificationState{Verified}, len(topology.workers))
+	return topology.NewPlanner(states).PlanRepair(&Extent{Copies: copies, ReplicaCount: 2, RefusedBy: refusedBy})
+}
+
 func TestCopyThatDoesNotFitGoesToAWorkerWithSpace(t *testing.T) {
-	topology, states := newTestTopology(4, 1), []CopyVerificationState{Verified, VerifiedWithoutSpace, VerifiedWithoutSpace, Verified}
-	require.Equal(t, Repair{}, planRepair(topology, []Copy{{Worker: 0}, {Worker: 1}}, false, states))
-	require.Equal(t, Repair{Add: []snapshot.WorkerID{3}}, planRepair(topology, []Copy{{Worker: 0}, {Worker: 1, IsIncomplete: true}}, false, states))
+	topology := newTestTopology(4, 1)
+	require.Equal(t, Repair{}, planRefusedRepair(topology, []Copy{{Worker: 0}, {Worker: 1}}, 1, 2))
+	require.Equal(t, Repair{Add: []snapshot.WorkerID{3}}, planRefusedRepair(topology, []Copy{{Worker: 0}, {Worker: 1, IsIncomplete: true}}, 1, 2))
 }
 
 func TestDamagedCopiesOnFullDisksServeANewTarget(t *testing.T) {
 	topology, damaged := newTestTopology(3, 1), []Copy{{Worker: 0, IsIncomplete: true}, {Worker: 1, IsIncomplete: true}}
-	require.Equal(t, Repair{}, planRepair(topology, damaged, false, []CopyVerificationState{Verified, Verified, Verified}))
-	states := []CopyVerificationState{VerifiedWithoutSpace, VerifiedWithoutSpace, Verified}
-	require.Equal(t, Repair{Add: []snapshot.WorkerID{2}}, planRepair(topology, damaged, false, states))
+	require.Equal(t, Repair{}, planRefusedRepair(topology, damaged))
+	require.Equal(t, Repair{Add: []snapshot.WorkerID{2}}, planRefusedRepair(topology, damaged, 0, 1))
 }
 
 func TestLostDiskIsSharedByManyTargetsButFewPairs(t *testing.T) {

@@ -32,7 +32,7 @@ func (g growth) build() (*Topology, RebalanceTable) {
 	for id := g.oldCount; id < g.oldCount+g.newCount; id++ {
 		topology.SetWorker(snapshot.WorkerID(id), Worker{Zone: fmt.Sprint(id % g.zoneCount)})
 	}
-	topology.SetDiskSpaces(make([]DiskSpace, len(topology.workers)), 0)
+	topology.SetDiskSpaces(make([]DiskSpace, len(topology.workers)), make([]FetchQueue, len(topology.workers)))
 	return topology, table
 }
 

@@ -17,17 +17,12 @@ const (
 	Unverified CopyVerificationState = iota
 	// Verified workers are up and have compared their disks with the catalog.
 	Verified
-	// VerifiedWithoutSpace workers are Verified, but have no room for the copies that they must fetch.
-	VerifiedWithoutSpace
 	// Absent workers have been down for longer than the restart of a process takes, but
 	// may be rebooting. Only their copies of recent extents are replaced.
 	Absent
 	// Lost workers have been down for so long that all their copies are replaced.
 	Lost
 )
-
-// IsVerified reports whether the worker is up and has confirmed its copies, with or without space for more.
-func (s CopyVerificationState) IsVerified() bool { return s == Verified || s == VerifiedWithoutSpace }
 
 // Repair is the next change to the copies of one sealed extent. At most one field is set.
 type Repair struct {
@@ -37,6 +32,8 @@ type Repair struct {
 	Remove []snapshot.WorkerID
 	// LacksSpace means that the extent needs a copy, which would fill every possible target beyond MaxFillPercent.
 	LacksSpace bool
+	// IsMoveBlocked means that the extent has all its copies, and that a move to its copyset would cost a zone or overfill a disk.
+	IsMoveBlocked bool
 }
 
 // maxCandidateCount bounds the workers that all searches of one plan examine, because a plan blocks the catalog.
@@ -91,7 +88,7 @@ func (p *Planner) GetUrgency(extent *Extent) Urgency {
 func (p *Planner) PlanRepair(extent *Extent) Repair {
 	summary := p.summarizeCopies(extent)
 	if summary.needsCopy(extent) {
-		return p.planCopy(extent, &summary, func(id snapshot.WorkerID, _ *workerLoad) bool { return p.states[id] != VerifiedWithoutSpace })
+		return p.planCopy(extent, &summary, func(snapshot.WorkerID, *workerLoad) bool { return true })
 	}
 	if surplus := p.listSurplus(extent); surplus != nil {
 		return Repair{Remove: surplus}
@@ -111,8 +108,13 @@ func (p *Planner) AddPlannedCopy(extent Extent, target snapshot.WorkerID) (undo 
 	planned := extent
 	planned.Copies = append(slices.Clip(extent.Copies), Copy{Worker: target, IsIncomplete: true})
 	p.ReplaceExtent(extent, planned)
-	p.workers[target].space.addPendingCopy(extent.RawBytes)
-	return func() { p.ReplaceExtent(planned, extent) }
+	space := &p.workers[target].space
+	space.addPendingCopy(extent.CopyBytes)
+	space.queue.ByteCount += extent.CopyBytes
+	return func() {
+		p.ReplaceExtent(planned, extent)
+		space.queue.ByteCount -= extent.CopyBytes
+	}
 }
 
 // stallTimeout is how long the only target of a repair may make no progress before another is added. It doubles with
@@ -154,7 +156,7 @@ func (p *Planner) summarizeCopies(extent *Extent) copySummary {
 	}
 	for _, held := range extent.Copies {
 		worker, state := &p.workers[held.Worker], p.states[held.Worker]
-		refusesData := worker.IsDiskFull || state == VerifiedWithoutSpace
+		refusesData := worker.IsDiskFull || extent.isRefusedBy(held.Worker)
 		isSource := !worker.IsDown && (!held.IsIncomplete || refusesData)
 		summary.sourceCount += toInt(isSource)
 		cannotComplete := held.IsIncomplete && (refusesData || worker.stallTime>>(targetCount-1) > stallTimeout)
@@ -186,7 +188,7 @@ func (p *Planner) planCopy(extent *Extent, summary *copySummary, isEligible func
 		if extent.hasCopy(id) || !isEligible(id, candidate) {
 			return cost{}, false
 		}
-		if !p.hasSpace(candidate, extent.RawBytes) {
+		if !p.hasSpace(id, extent) {
 			lacksSpace = true
 			return cost{}, false
 		}
@@ -194,9 +196,9 @@ func (p *Planner) planCopy(extent *Extent, summary *copySummary, isEligible func
 			toInt(candidate.isStalled() || p.isZoneStalled(extent.Copies, candidate.Zone)),
 			p.countInZone(summary.listExpected(), candidate.Zone),
 			copyset.GetRank(id),
-			candidate.incompleteCount / fetchesPerTarget,
+			candidate.countFetches() / fetchesPerTarget,
 			toInt(candidate.copyCount >= copyLimit || candidate.sharedCounts[anchor] == 0),
-			candidate.incompleteCount,
+			candidate.countFetches(),
 			candidate.copyCount,
 		}, true
 	}
@@ -210,7 +212,7 @@ func (p *Planner) planCopy(extent *Extent, summary *copySummary, isEligible func
 		return Repair{LacksSpace: p.hasLackedSpace}
 	}
 	lacksSpace = slices.ContainsFunc(extent.Copies, func(held Copy) bool {
-		return held.IsIncomplete && p.states[held.Worker] == VerifiedWithoutSpace
+		return held.IsIncomplete && extent.isRefusedBy(held.Worker)
 	})
 	target, isFound := p.findCheapest(int(anchor), getCost)
 	if p.hasLackedSpace = !isFound && lacksSpace; !isFound {
@@ -221,7 +223,7 @@ func (p *Planner) planCopy(extent *Extent, summary *copySummary, isEligible func
 
 // maybeQueueCopy returns no change while the target must first finish other copies. Another target would need a move later.
 func (p *Planner) maybeQueueCopy(extent *Extent, target snapshot.WorkerID) Repair {
-	if !p.workers[target].space.isCertainToFit(extent.RawBytes) {
+	if !p.workers[target].space.isCertainToFit(extent.CopyBytes) {
 		return Repair{}
 	}
 	return Repair{Add: []snapshot.WorkerID{target}}
@@ -242,9 +244,9 @@ func (p *Planner) listSurplus(extent *Extent) (surplus []snapshot.WorkerID) {
 	var verified, fetching []snapshot.WorkerID
 	for _, held := range extent.Copies {
 		worker, state := &p.workers[held.Worker], p.states[held.Worker]
-		if held.IsIncomplete && worker.AcceptsCopies() && state != VerifiedWithoutSpace {
+		if held.IsIncomplete && worker.AcceptsCopies() && !extent.isRefusedBy(held.Worker) {
 			fetching = append(fetching, held.Worker)
-		} else if !held.IsIncomplete && state.IsVerified() && !held.IsUnverified && !worker.IsDraining {
+		} else if !held.IsIncomplete && state == Verified && !held.IsUnverified && !worker.IsDraining {
 			verified = append(verified, held.Worker)
 		}
 	}
@@ -254,7 +256,7 @@ func (p *Planner) listSurplus(extent *Extent) (surplus []snapshot.WorkerID) {
 	kept, keptAfterFetches := p.chooseBestCopies(extent, verified), p.chooseBestCopies(extent, slices.Concat(verified, fetching))
 	for _, held := range extent.Copies {
 		// A copy that awaits its verification may be the one to keep, and so may one that is being fetched.
-		isSurplus := p.states[held.Worker].IsVerified() && (!held.IsUnverified || p.workers[held.Worker].IsDraining)
+		isSurplus := p.states[held.Worker] == Verified && (!held.IsUnverified || p.workers[held.Worker].IsDraining)
 		if held.IsIncomplete {
 			isSurplus = !slices.Contains(keptAfterFetches, held.Worker)
 		}

@@ -39,8 +39,9 @@ type Extent struct {
 	Copyset Copyset
 	// ReplicaCount is the number of copies that the extent's table asks for.
 	ReplicaCount int
-	// RawBytes is the size of the records before compression. It must not change while a copy is incomplete.
-	RawBytes         uint64
+	// CopyBytes is the disk space that a new copy takes. RefusedBy lists the workers that have lately refused one for lack of that.
+	CopyBytes        int64
+	RefusedBy        []snapshot.WorkerID
 	IsOpen, IsStripe bool
 	// IsRecent marks an extent whose copies on Absent workers are replaced.
 	IsRecent bool
@@ -48,6 +49,10 @@ type Extent struct {
 
 func (e *Extent) hasCopy(worker snapshot.WorkerID) bool {
 	return slices.ContainsFunc(e.Copies, func(held Copy) bool { return held.Worker == worker })
+}
+
+func (e *Extent) isRefusedBy(worker snapshot.WorkerID) bool {
+	return slices.Contains(e.RefusedBy, worker)
 }
 
 // multiset counts occurrences of workers. It has no zero entries.
@@ -85,8 +90,6 @@ type Topology struct {
 	stripeCursor int
 	// copysets caches the result of ListCopysets, or is nil.
 	copysets []Copyset
-	// storedBytesPerRawByte is the cluster's mean.
-	storedBytesPerRawByte float64
 }
 
 // SetWorker updates a worker, or adds it if id is the number of workers.
@@ -125,10 +128,7 @@ func (t *Topology) addLoad(extent Extent, delta int) {
 		worker := &t.workers[held.Worker]
 		worker.copyCount += delta
 		worker.openCount += delta * toInt(extent.IsOpen)
-		if held.IsIncomplete {
-			worker.incompleteCount += delta
-			worker.space.queuedRawBytes += int64(delta) * int64(extent.RawBytes)
-		}
+		worker.incompleteCount += delta * toInt(held.IsIncomplete)
 		for _, other := range extent.Copies {
 			worker.sharedCounts.add(other.Worker, delta)
 		}

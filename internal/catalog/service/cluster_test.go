@@ -218,6 +218,10 @@ func (w *testWorker) start() {
 		c.update(func() { sizes = new(c.copySizes) })
 		return sizes, nil
 	})
+	catalog.MeasureCopiesProcedure.Handle(mux, func(context.Context, *[]snapshot.ExtentID) (sizes *catalog.CopySizes, _ error) {
+		c.update(func() { sizes = new(c.copySizes) })
+		return sizes, nil
+	})
 	transport := c.Network.Listen(w.name, mux)
 	catalog.ServeCoordinatorPings(mux, transport)
 	w.client = catalog.NewClient(transport, c.Members)
@@ -316,7 +320,7 @@ func (w *testWorker) FetchExtent(ctx context.Context, assignment *catalog.Assign
 	if clock.Sleep(ctx, 300*time.Millisecond) != nil {
 		return ctx.Err()
 	}
-	if w.GetHealth().IsAtFillLimit {
+	if slices.Contains(w.GetHealth().RefusedExtents, extent) {
 		return syscall.ENOSPC
 	}
 	w.cluster.update(func() {

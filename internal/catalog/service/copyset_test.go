@@ -1,7 +1,6 @@
 package service
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func listReplicaNames(opened *catalog.OpenReply) (names []string) {
@@ -174,18 +172,52 @@ func TestReplicatedExtentDoesNotWaitForSpaceOnASmallerDisk(t *testing.T) {
 		c.waitForHolders(opened.Extent, "w0", "w1", "w2")
 		c.update(func() {
 			clear(replaced.batchCounts)
-			replaced.health.Disk, replaced.health.IsAtFillLimit = catalog.DiskSpace{FreeBytes: 1_000, TotalBytes: 1_000}, true
+			replaced.health.Disk, replaced.health.RefusedExtents = catalog.DiskSpace{FreeBytes: 1_000, TotalBytes: 1_000}, []snapshot.ExtentID{opened.Extent}
 		})
 		replaced.start()
 		time.Sleep(time.Minute)
-		c.update(func() { replaced.health.IsAtFillLimit = false })
+		c.update(func() { replaced.health.RefusedExtents = nil })
 		time.Sleep(time.Minute)
 		status := c.getStatus()
 		require.Zero(c.t, status.UnderReplicatedCount)
-		var err error
-		if status.NoSpaceCount > 0 {
-			err = fmt.Errorf("%d extents wait for disk space", status.NoSpaceCount)
+		require.Zero(c.t, status.NoSpaceCount)
+	})
+}
+
+// runBlockedRebalance calls blockTarget for one of the new workers once the moves are planned. The rebalance must end nevertheless.
+func runBlockedRebalance(t *testing.T, blockTarget func(c *testCluster, target *testWorker)) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("ab")
+		sizes := catalog.CopySizes{}
+		for index := range 24 {
+			worker := c.workers[index%2]
+			opened := worker.openExtent(catalog.ExtentOptions{})
+			worker.appendBatch(opened, 0, catalog.BatchSummary{RecordCount: 1, RawBytes: 1_000})
+			sizes[opened.Extent] = 1_000
 		}
-		knownbug.ExpectFailure(c.t, "wait for disk space", err)
+		c.update(func() { c.copySizes = sizes })
+		c.startInZones("ab")
+		time.Sleep(15 * time.Second)
+		require.NoError(c.t, c.findCoordinator(consensus.Leader).Rebalance(c.t.Context()))
+		c.waitUntil("the moves are planned", func() bool { return c.getStatus().MovingCount > 0 })
+		blockTarget(c, c.workers[3])
+		time.Sleep(time.Minute)
+		status := c.getStatus()
+		require.False(c.t, status.IsRebalancing)
+		require.Zero(c.t, status.UnderReplicatedCount+status.SameZoneCount+status.NoSpaceCount)
+	})
+}
+
+func TestRebalanceEndsAfterATargetChangesItsZone(t *testing.T) {
+	runBlockedRebalance(t, func(c *testCluster, target *testWorker) {
+		require.NoError(c.t, target.stop())
+		target.zone = "a"
+		target.start()
+	})
+}
+
+func TestRebalanceEndsAfterATargetLosesItsSpace(t *testing.T) {
+	runBlockedRebalance(t, func(c *testCluster, target *testWorker) {
+		c.update(func() { target.health.Disk = catalog.DiskSpace{FreeBytes: 1_000, TotalBytes: 1_000} })
 	})
 }

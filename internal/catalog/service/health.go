@@ -21,6 +21,7 @@ func (s *Service) listHealth(context.Context, *struct{}) (*leaderHealth, error) 
 	workers, healthByName := s.GetRoster().Workers, map[string]catalog.Health{}
 	for id, health := range s.liveness.listHealth() {
 		if id < len(workers) {
+			health.RefusedExtents = nil
 			healthByName[workers[id].Peer.Name] = health
 		}
 	}

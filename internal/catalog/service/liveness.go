@@ -189,9 +189,6 @@ func (l *liveness) listCopyVerification(term uint64, recorded []state.WorkerHeal
 			states[id] = placement.Absent
 		case !worker.IsDown && o.isVerified && !o.isLate(interval) && o.failedCheckCount == 0:
 			states[id] = placement.Verified
-			if o.health.LacksRepairSpace || o.health.IsAtFillLimit {
-				states[id] = placement.VerifiedWithoutSpace
-			}
 		}
 	}
 	return states

@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
+	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -162,7 +163,7 @@ func (s *Service) offerCopies(ctx context.Context, request *catalog.OfferRequest
 		command := &state.OfferCopies{Request: *request}
 		workers := s.machine.ListWorkerHealth()
 		for id, verification := range s.listCopyVerification() {
-			if !verification.IsVerified() && !workers[id].IsDown {
+			if verification != placement.Verified && !workers[id].IsDown {
 				command.Unconfirmed = append(command.Unconfirmed, snapshot.WorkerID(id))
 			}
 		}

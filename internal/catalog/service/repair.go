@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // repairDelays says how long a worker is down before its copies are replaced.
@@ -43,19 +44,40 @@ func (l *liveness) listDiskSpaces(workerCount int) []placement.DiskSpace {
 	for id := range min(workerCount, len(l.observations)) {
 		if health := &l.observations[id].health; health.Disk.TotalBytes > 0 {
 			// Derived data counts as free space, so it never keeps a lost copy from being restored.
-			disks[id] = placement.DiskSpace{StoredBytes: health.StoredBytes - health.DerivedBytes, FreeBytes: health.Disk.FreeBytes + health.DerivedBytes}
+			disks[id] = placement.DiskSpace{
+				StoredBytes: health.StoredBytes - health.DerivedBytes, FreeBytes: health.Disk.FreeBytes + health.DerivedBytes,
+				ReservedBytes: health.Disk.FreeBytes - health.Disk.GetUsableBytes(),
+			}
 		}
 	}
 	return disks
 }
 
 func (s *Service) repairExtents(ctx context.Context) error {
+	extentsBySource, err := readLocal(s, func(kv.Reader) (map[snapshot.WorkerID][]snapshot.ExtentID, error) {
+		return s.machine.ListExtentsToMeasure(s.listCopyVerification()), nil
+	})
+	if err != nil {
+		return err
+	}
+	sizes := s.measureCopies(ctx, extentsBySource)
 	plan, err := readLocal(s, func(kv.Reader) (state.RepairPlan, error) {
+		s.machine.SetCopySizes(sizes, s.liveness.listCopyRefusals())
+		if len(extentsBySource) == 0 { // No copy can change, so the further passes over all extents would only block the catalog.
+			s.machine.SetStallTimes(s.liveness.advanceStallTimes(make([]bool, len(s.GetRoster().Workers))))
+			return state.RepairPlan{}, nil
+		}
 		s.machine.SetStallTimes(s.liveness.advanceStallTimes(s.machine.ListRepairTargets()))
 		return s.machine.PlanRepairs(s.prepareMovePlan()), nil
 	})
 	if previousCount := s.noSpaceCount.Swap(int64(plan.NoSpaceCount)); previousCount == 0 && plan.NoSpaceCount > 0 {
 		s.logger.Warn("copies wait for disk space", "extent_count", plan.NoSpaceCount, "max_fill_percent", placement.MaxFillPercent)
+	}
+	if plan.BlockedMoves != nil {
+		s.logger.Warn("giving up moves of a rebalance that would cost a zone or overfill a disk; run rebalance again", "extent_count", len(plan.BlockedMoves))
+		if err := s.executeOnce(ctx, &state.MoveExtents{Moves: plan.BlockedMoves}); err != nil {
+			return err
+		}
 	}
 	if plan.Command == nil {
 		return err

@@ -60,6 +60,7 @@ type Service struct {
 	sharedSnapshot consensus.SharedCommand
 	// noSpaceCount is the state.RepairPlan.NoSpaceCount of this member's last plan.
 	noSpaceCount atomic.Int64
+	copySizes    copySizeCache
 	// extraSamples is the budget of extraSampleRate.
 	extraSamples *rate.Limiter
 	// runningChecks has the column checks of this coordinator's statements.

@@ -76,8 +76,10 @@ func BenchmarkRepairPlan(b *testing.B) {
 				}
 				disks := slices.Repeat([]placement.DiskSpace{{StoredBytes: 1 << 30, FreeBytes: 1 << 33}}, benchmarkWorkerCount)
 				for b.Loop() {
-					f.machine.SetDiskSpaces(disks)
-					f.machine.PlanRepairs(states)
+					if len(f.machine.ListExtentsToMeasure(states)) > 0 {
+						f.machine.SetDiskSpaces(disks)
+						f.machine.PlanRepairs(states)
+					}
 				}
 			})
 		})

@@ -93,7 +93,7 @@ func (e *extent) toPlacement(buffer []placement.Copy) placement.Extent {
 	for _, held := range e.Copies {
 		buffer = append(buffer, placement.Copy{Worker: held.Worker, IsIncomplete: held.IncompleteSince != 0})
 	}
-	return placement.Extent{Copies: buffer, Copyset: e.Copyset, RawBytes: e.Totals.RawBytes, IsOpen: e.IsOpen, IsStripe: e.IsStripe}
+	return placement.Extent{Copies: buffer, Copyset: e.Copyset, IsOpen: e.IsOpen, IsStripe: e.IsStripe}
 }
 
 func (m *Machine) restoreExtent(e *extent) {

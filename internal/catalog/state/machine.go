@@ -105,6 +105,9 @@ type Machine struct {
 	memory
 	roster        atomic.Pointer[snapshot.Roster]
 	publishedTime atomic.Int64
+	// copySizes and copyRefusals are the arguments of SetCopySizes. They only guide the leader.
+	copySizes    catalog.CopySizes
+	copyRefusals CopyRefusals
 }
 
 // memory is what Restore rebuilds.

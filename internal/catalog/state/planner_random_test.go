@@ -87,6 +87,7 @@ func (h *plannerHistory) runPlanners() (commands []Command) {
 			disks[index].FreeBytes = 1
 		}
 	}
+	m.ListExtentsToMeasure(states)
 	m.SetDiskSpaces(disks)
 	m.GetStatus(now)
 	m.ListRepairTargets()

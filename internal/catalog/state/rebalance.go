@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -105,6 +104,7 @@ func (m *Machine) PrepareRebalance(sizes catalog.CopySizes) *Rebalance {
 		request: m.RebalanceRequest, rebalancer: m.topology.NewRebalancer(),
 		settledCopysets: map[snapshot.ExtentID]placement.Copyset{}, movingExtents: map[snapshot.ExtentID]bool{},
 	}
+	getSize := m.newSizeEstimator(sizes)
 	var current *table
 	for t, e := range m.listAllExtents() {
 		if e.Totals.BatchCount == 0 || m.isDeletable(e) {
@@ -114,7 +114,7 @@ func (m *Machine) PrepareRebalance(sizes catalog.CopySizes) *Rebalance {
 			current, r.tables = t, append(r.tables, placement.RebalanceTable{ReplicaCount: t.getReplicaCount()})
 		}
 		last := &r.tables[len(r.tables)-1]
-		last.Extents = append(last.Extents, m.describeForRebalance(e, cmp.Or(sizes[e.ID], m.topology.EstimateStoredBytes(e.Totals.RawBytes))))
+		last.Extents = append(last.Extents, m.describeForRebalance(e, getSize(e)))
 		if e.hasMoveTarget() {
 			r.movingExtents[e.ID] = true
 		}

@@ -44,8 +44,10 @@ type RepairExtents struct {
 type RepairPlan struct {
 	// Command is nil if no copy can change now.
 	Command *RepairExtents
-	// NoSpaceCount counts the extents whose next copy would fill every possible target beyond placement.MaxFillPercent.
+	// NoSpaceCount counts the extents that lack a copy or a zone, whose next copy would fill every possible target beyond placement.MaxFillPercent.
 	NoSpaceCount int
+	// BlockedMoves takes their copysets from the extents that a rebalance cannot move any more, so that it ends.
+	BlockedMoves []ExtentMove
 }
 
 // PlanRepairs returns the next step towards the number of copies that each extent's table asks for, in distinct zones and on
@@ -57,10 +59,7 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) RepairPl
 		urgency placement.Urgency
 		time    int64
 	}
-	planner, recentSince := m.topology.NewPlanner(states), map[*table]int64{}
-	if slices.Contains(states, placement.Absent) {
-		recentSince = m.getRecentStartTimes()
-	}
+	planner, recentSince := m.newPlanner(states)
 	var candidates []candidate
 	var described placement.Extent
 	for t, e := range m.listAllExtents() {
@@ -86,7 +85,7 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) RepairPl
 		described = m.describeForPlan(t, e, recentSince[t], described.Copies)
 		repair := planner.PlanRepair(&described)
 		if repair.Add != nil {
-			defer planner.AddPlannedCopy(e.toPlacement(nil), repair.Add[0])()
+			defer planner.AddPlannedCopy(m.describeForPlan(t, e, recentSince[t], nil), repair.Add[0])()
 		}
 		if repair.Remove != nil && m.isRemovalPending(e) && slices.Equal(repair.Remove, e.Removal.Surplus) {
 			continue
@@ -95,6 +94,8 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) RepairPl
 			repairs = append(repairs, ExtentRepair{Extent: e.ID, Add: repair.Add, Remove: repair.Remove})
 		} else if repair.LacksSpace {
 			plan.NoSpaceCount++
+		} else if repair.IsMoveBlocked && m.isMoveCancelable(e) && len(plan.BlockedMoves) < maxPlannedCount {
+			plan.BlockedMoves = append(plan.BlockedMoves, ExtentMove{Extent: e.ID})
 		}
 	}
 	if repairs != nil {
@@ -103,23 +104,37 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) RepairPl
 	return plan
 }
 
+// newPlanner also returns the argument of describeForPlan for each table.
+func (m *Machine) newPlanner(states []placement.CopyVerificationState) (_ *placement.Planner, recentSince map[*table]int64) {
+	if slices.Contains(states, placement.Absent) {
+		recentSince = m.getRecentStartTimes()
+	}
+	return m.topology.NewPlanner(states), recentSince
+}
+
+// isMoveCancelable reports whether a rebalance awaits a move of e, and the plan that has found it blocked knew its real size.
+func (m *Machine) isMoveCancelable(e *extent) bool {
+	_, isMeasured := m.copySizes[e.ID]
+	return isMeasured && e.hasMoveTarget() && !m.IsRebalanceRequested()
+}
+
 // describeForPlan reuses buffer for the copies. The extent is recent if it has a record from recentSince on.
 func (m *Machine) describeForPlan(t *table, e *extent, recentSince int64, buffer []placement.Copy) placement.Extent {
 	described := e.toPlacement(buffer)
 	described.ReplicaCount, described.IsRecent = t.getReplicaCount(), e.getRecencyTime() >= recentSince
+	described.CopyBytes, described.RefusedBy = m.getCopyBytes(e), m.copyRefusals[e.ID]
 	for index, held := range described.Copies {
 		described.Copies[index].IsUnverified = !m.workers[held.Worker].hasVerified(e)
 	}
 	return described
 }
 
-// ListRepairTargets reports, by worker, whether it has to fetch a copy that is complete on a worker that is up.
+// ListRepairTargets reports, by worker, whether it has to fetch a copy that is complete on a worker that is up, and has not refused it.
 func (m *Machine) ListRepairTargets() []bool {
 	isTarget := make([]bool, len(m.workers))
-	isSource := func(held extentCopy) bool { return held.IncompleteSince == 0 && !m.workers[held.Worker].IsDown }
 	for _, e := range m.listAllExtents() {
 		for _, held := range e.Copies {
-			if held.IncompleteSince != 0 && !e.isUnconfirmed() && slices.ContainsFunc(e.Copies, isSource) {
+			if held.IncompleteSince != 0 && !m.isRefused(e, held) && !e.isUnconfirmed() && slices.ContainsFunc(e.Copies, m.isLiveCopy) {
 				isTarget[held.Worker] = true
 			}
 		}
@@ -129,19 +144,6 @@ func (m *Machine) ListRepairTargets() []bool {
 
 // SetStallTimes tells later plans, by worker, for how long a target has made no progress. Only the leader knows that, so it is not replicated.
 func (m *Machine) SetStallTimes(stallTimes []time.Duration) { m.topology.SetStallTimes(stallTimes) }
-
-// SetDiskSpaces tells later plans the disk of each worker. Like the stall times, it is not replicated.
-func (m *Machine) SetDiskSpaces(disks []placement.DiskSpace) {
-	var rawBytes uint64
-	for _, e := range m.listAllExtents() {
-		for _, held := range e.Copies {
-			if held.IncompleteSince == 0 && disks[held.Worker] != (placement.DiskSpace{}) {
-				rawBytes += e.Totals.RawBytes
-			}
-		}
-	}
-	m.topology.SetDiskSpaces(disks, rawBytes)
-}
 
 // getRecentStartTimes returns the start of each table's last day of records. It is measured from the newest
 // record and not from now, so that the result is the same for a table that is loaded with a delay.

@@ -47,7 +47,7 @@ func (s replicaStorage) GetHealth() catalog.Health {
 	stats := n.store.GetStatsFromMemory()
 	return catalog.Health{
 		IsDiskFull: n.isDiskFull(), IsDiskFailing: n.store.IsDiskFailing(), Disk: *n.diskSpace.Load(), Version: n.config.Version,
-		LacksRepairSpace: isRecentFailure(n.repairs.noSpaceTime.Load()), IsAtFillLimit: isRecentFailure(n.repairs.fillLimitTime.Load()),
+		LacksRepairSpace: isRecentFailure(n.repairs.noSpaceTime.Load()), RefusedExtents: n.repairs.listRefusedExtents(),
 		IsPartlyHung:       n.store.IsDiskPartlyHung(),
 		PendingCompactions: stats.PendingCompactionCount, RepairProgressBytes: stats.RepairProgressBytes,
 		StoredBytes: int64(stats.SegmentBytes) + stats.DayFileBytes, DerivedBytes: stats.DerivedBytes,

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/transfer"
@@ -50,8 +52,10 @@ type throttleKey struct {
 type repairTraffic struct {
 	// throttles has a *transfer.Throttle for each throttleKey.
 	throttles sync.Map
-	// noSpaceTime and fillLimitTime are when a repair last failed with store.ErrNoSpace and store.ErrFillLimit, or nil.
-	noSpaceTime, fillLimitTime atomic.Pointer[time.Time]
+	// noSpaceTime is when a repair last failed with store.ErrNoSpace, or nil.
+	noSpaceTime atomic.Pointer[time.Time]
+	// refusalTimes has, by snapshot.ExtentID, the time.Time at which its repair last failed with that or with store.ErrFillLimit.
+	refusalTimes sync.Map
 
 	mu sync.Mutex
 	// readTimes has the time at which each target last read from this worker.
@@ -75,7 +79,34 @@ func isRecentFailure(failureTime *time.Time) bool {
 	return failureTime != nil && time.Since(*failureTime) < time.Minute
 }
 
+func (t *repairTraffic) recordResult(extent snapshot.ExtentID, err error) {
+	if errors.Is(err, store.ErrNoSpace) {
+		t.noSpaceTime.Store(new(time.Now()))
+	}
+	if errors.Is(err, store.ErrNoSpace) || errors.Is(err, store.ErrFillLimit) {
+		t.refusalTimes.Store(extent, time.Now())
+	} else if err == nil {
+		t.refusalTimes.Delete(extent)
+	}
+}
+
+// listRefusedExtents returns the recent refusals in ascending order, and forgets the others.
+func (t *repairTraffic) listRefusedExtents() (extents []snapshot.ExtentID) {
+	for extent, refusalTime := range t.refusalTimes.Range {
+		if isRecentFailure(new(refusalTime.(time.Time))) {
+			extents = append(extents, extent.(snapshot.ExtentID))
+		} else {
+			t.refusalTimes.CompareAndDelete(extent, refusalTime)
+		}
+	}
+	slices.Sort(extents)
+	return extents
+}
+
 func (n *Node) registerRepairSource(mux *rpc.Mux) {
+	catalog.MeasureCopiesProcedure.Handle(mux, func(_ context.Context, extents *[]snapshot.ExtentID) (*catalog.CopySizes, error) {
+		return new(catalog.CopySizes(n.store.MeasureCopies(*extents))), nil
+	})
 	listFilesProcedure.Handle(mux, func(ctx context.Context, request *store.FileListRequest) (*[]store.FileSummary, error) {
 		files, err := n.store.ListFiles(ctx, request)
 		return &files, err
@@ -100,11 +131,7 @@ func (s replicaStorage) FetchExtent(ctx context.Context, assignment *catalog.Ass
 		sources[index] = &remoteSource{node: n, peer: peer, throttle: throttle.(*transfer.Throttle)}
 	}
 	err := s.repairCopy(ctx, assignment, sources)
-	if errors.Is(err, store.ErrNoSpace) {
-		n.repairs.noSpaceTime.Store(new(time.Now()))
-	} else if errors.Is(err, store.ErrFillLimit) {
-		n.repairs.fillLimitTime.Store(new(time.Now()))
-	}
+	n.repairs.recordResult(assignment.Extent, err)
 	if err != nil && ctx.Err() == nil {
 		n.config.Logger.Warn("repair failed", "extent", assignment.Extent, "error", err)
 	}
