@@ -90,11 +90,12 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) RepairPl
 		if repair.Remove != nil && m.isRemovalPending(e) && slices.Equal(repair.Remove, e.Removal.Surplus) {
 			continue
 		}
-		if repair.Add != nil || repair.Remove != nil {
+		switch {
+		case repair.Add != nil || repair.Remove != nil:
 			repairs = append(repairs, ExtentRepair{Extent: e.ID, Add: repair.Add, Remove: repair.Remove})
-		} else if repair.LacksSpace {
+		case repair.LacksSpace:
 			plan.NoSpaceCount++
-		} else if repair.IsMoveBlocked && m.isMoveCancelable(e) && len(plan.BlockedMoves) < maxPlannedCount {
+		case repair.IsMoveBlocked && m.isMoveCancelable(e) && len(plan.BlockedMoves) < maxPlannedCount:
 			plan.BlockedMoves = append(plan.BlockedMoves, ExtentMove{Extent: e.ID})
 		}
 	}
