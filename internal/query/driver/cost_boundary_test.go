@@ -14,7 +14,9 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dayscan"
+	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 )
@@ -160,4 +162,40 @@ func TestOverestimatedLeaderDoesNotSendItsGroupWhole(t *testing.T) {
 		isExchanged := slices.ContainsFunc(reply.Rounds, func(round RoundStats) bool { return strings.HasPrefix(round.Method, "keyed") })
 		require.Equal(t, refund == leaderSize, isExchanged, "refund %d", refund)
 	}
+}
+
+func TestSlicesFromAScratchFileEqualTheReference(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	extent := newMeteredExtent(t, 4, 1000, func(index int64) segmenttest.Row {
+		row := newRequestRow(index, random.Int64N(3000), random.Int64N(2000), random.Int64N(300), random.Int64N(100)-20)
+		row[1+random.IntN(len(row)-1)] = value.Value{}
+		return row
+	})
+	for _, failure := range []error{nil, errors.New("the disk is full")} {
+		for _, text := range []string{
+			"SELECT count(DISTINCT url) FROM t",
+			"SELECT customer, url, sum(size), max(object) FROM t WHERE size <> 7 OR size IS NULL GROUP BY 1, 2 ORDER BY 1, 2",
+			"SELECT extreme, max(total), count(*) FROM (SELECT extreme, date_bin('100 microseconds', ts, '2000-01-01'), sum(size) AS total FROM t GROUP BY 1, 2) s GROUP BY 1 ORDER BY 1",
+		} {
+			scratch := &failingScratchStore{ScratchStore: extent, failure: failure}
+			cluster := extent.startWorker(t, Config{Scratch: scratch, Parallelism: 2, RouteCosts: RouteCosts{MaxTreeBytes: 1 << 20, MessageBytes: 1, MaxNodeBytes: 2048}})
+			query := bindQuery(t, text)
+			expected, err := plantest.Evaluate(query, extent.records)
+			require.NoError(t, err)
+			reply, err := cluster.runQuery(t, query, MethodShuffle)
+			require.NoError(t, err, text)
+			require.Equal(t, expected, [][]value.Value(reply.Rows), text)
+			require.EqualValues(t, 1, scratch.fileCount.Load(), text)
+		}
+	}
+}
+
+func TestKeyedExchangeIsLinearInTheRecords(t *testing.T) {
+	const segmentCount, segmentRows, scale = 4, 1000, 4
+	measureSegments := func(count int) int64 {
+		extent := newMeteredExtent(t, count, segmentRows, func(index int64) segmenttest.Row { return newRequestRow(index, 0, index, 0, 0) })
+		extent.cache = pagecache.New(8 << 10)
+		return extent.measureReadBytes(t, Config{Memory: memory.NewBudget(1 << 20), Scratch: extent}, "SELECT count(DISTINCT url) FROM t")
+	}
+	require.LessOrEqual(t, measureSegments(scale*segmentCount), 2*scale*measureSegments(segmentCount))
 }

@@ -27,7 +27,7 @@ import (
 var (
 	costQueryCount   = flag.Int("cost-queries", 0, "number of generated queries in the check of costs; 0 skips it")
 	firstCostQuery   = flag.Int("first-cost-query", 0, "index of the first of those queries")
-	costSeed         = flag.Uint64("cost-seed", 0, "seed of its data and queries; an odd one has flat keys")
+	costSeed         = flag.Uint64("cost-seed", 0, "seed of its data and queries; an odd one has flat keys, and 2 and 3 modulo 4 have few")
 	costRecordCount  = flag.Int("cost-records", 500_000, "size of its small table; the large ones have 8 times as many records")
 	costQueryTexts   = flag.String("cost-query", "", "queries on the table t, separated by semicolons, that replace the generated ones and have their rounds listed")
 	costSkippedNames = flag.String("cost-skip", "^$", "regular expression for the names of the comparisons to omit")
@@ -195,7 +195,7 @@ func TestCostsAreProportionate(t *testing.T) {
 	if *costQueryCount == 0 {
 		t.Skip("pass -cost-queries to compare CPU times")
 	}
-	generator := logGenerator{keyCount: 1e7, isUniform: *costSeed%2 == 1}
+	generator := logGenerator{keyCount: []float64{1e7, 1e5}[*costSeed/2%2], isUniform: *costSeed%2 == 1}
 	skippedNames := regexp.MustCompile(*costSkippedNames)
 	comparisons := slices.DeleteFunc(listCostComparisons(), func(comparison costComparison) bool { return skippedNames.MatchString(comparison.name) })
 	writeCostTables(t, comparisons, generator)

@@ -57,8 +57,8 @@ func (e *Exchange) Run(ctx context.Context, cluster Cluster, consume func(output
 		if HashLimit-start < width+width/minRemainderDivisor {
 			width = HashLimit - start
 		}
-		slice := Slice{Start: start, End: start + width, ColumnCount: 1, HasSeries: hasSeries}
-		request := Request{Slice: slice, Reduction: e.Reduction, SkipsMerges: skipsMerges, IsNarrowedRepeatedly: failureCount >= maxFailureCount-1}
+		slice := Slice{Start: start, End: start + width, ColumnCount: 1, HasSeries: hasSeries, IsNarrowedRepeatedly: failureCount >= maxFailureCount-1}
+		request := Request{Slice: slice, Reduction: e.Reduction, SkipsMerges: skipsMerges}
 		result, err := e.runSlice(ctx, cluster, request, bytesPerHash*float64(width))
 		if err == nil {
 			err = e.reserveOutputs(ctx, outputMemory, int64(result.countOutputBytes()))

@@ -24,8 +24,6 @@ type Request struct {
 	SkipsMerges bool `cbor:"4,keyasint,omitempty"`
 	// IsEstimate asks for no entries, but only for an estimate of the size of all of them.
 	IsEstimate bool `cbor:"5,keyasint,omitempty"`
-	// IsNarrowedRepeatedly states that few divisions of the slice remain, so a task that lacks memory should try its most frugal method.
-	IsNarrowedRepeatedly bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Slice is the groups whose hash lies in [Start, End), divided among ColumnCount columns.
@@ -35,6 +33,8 @@ type Slice struct {
 	ColumnCount int
 	// HasSeries states that each entry is a series of groups, as a SeriesWriter writes it.
 	HasSeries bool
+	// IsNarrowedRepeatedly states that few divisions of the slice remain, so a task should use the method that needs the least memory.
+	IsNarrowedRepeatedly bool
 }
 
 // HashLimit is above every hash of a group.
@@ -110,6 +110,18 @@ func (e *Entries) addEncoded(key, states []byte) {
 	e.Count++
 	e.PutBytes(key)
 	e.PutBytes(states)
+}
+
+// DistributeEntries adds those entries of encoded, the Buffer of an Entries, that slice contains to their columns.
+func (t *Table) DistributeEntries(encoded []byte, slice Slice, columns []Entries) error {
+	reader := wire.NewReader(encoded)
+	for reader.HasMore() {
+		key, states := reader.ReadBytes(), reader.ReadBytes()
+		if hash := t.HashGroup(key); slice.Contains(hash) {
+			columns[slice.FindColumn(hash)].addEncoded(key, states)
+		}
+	}
+	return reader.Finish()
 }
 
 // growByDoubling is slices.Grow, which like append grows a large slice by only a quarter, and would copy each element four times.

@@ -133,7 +133,7 @@ func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session
 			operator := *o
 			operator.SkipsMerges = o.SkipsMerges || o.Slice.HasSeries
 			report, err := operator.reportGroups(ctx, groups)
-			if code := errcode.Get(err); (code == errcode.TooLarge || code == errcode.Overloaded) && !o.IsNarrowedRepeatedly {
+			if code := errcode.Get(err); (code == errcode.TooLarge || code == errcode.Overloaded) && !o.Slice.IsNarrowedRepeatedly {
 				refusal, err = err, nil
 			}
 			return report, err

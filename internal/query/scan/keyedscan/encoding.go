@@ -63,12 +63,16 @@ type columnGrowth struct {
 }
 
 func (g *columnGrowth) reserveColumns(ctx context.Context, columns []keyed.Entries) error {
-	growthBytes := -g.reservedBytes
-	for index := range columns {
-		growthBytes += cap(columns[index].Buffer)
-	}
+	growthBytes := countColumnBytes(columns) - g.reservedBytes
 	g.reservedBytes += growthBytes
 	return g.reservation.Grow(ctx, int64(growthBytes))
+}
+
+func countColumnBytes(columns []keyed.Entries) (byteCount int) {
+	for index := range columns {
+		byteCount += cap(columns[index].Buffer)
+	}
+	return byteCount
 }
 
 func (e *entryEncoder) addGroups(groups []uint32) {

@@ -7,6 +7,7 @@ package keyedscan
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -16,6 +17,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/aggregatescan"
 	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -23,9 +25,11 @@ import (
 type Groups struct {
 	input scan.Input
 	table keyed.Table
-	// parts changes only while entries computes a slice.
-	parts   []keyedPart
-	entries *keyed.SliceCache
+	// parts, spill and hasTriedSpill change only while entries computes a slice. spill may be nil.
+	parts         []keyedPart
+	spill         *entrySpill
+	hasTriedSpill bool
+	entries       *keyed.SliceCache
 }
 
 // NewGroups selects the matching records.
@@ -45,6 +49,9 @@ func NewGroups(ctx context.Context, input scan.Input, table keyed.Table) (_ *Gro
 // Close recycles the memory of k.
 func (k *Groups) Close() {
 	k.entries.Memory.Release()
+	if k.spill != nil {
+		k.spill.removeFile()
+	}
 	for index := range k.parts {
 		k.parts[index].Kept.Release()
 	}
@@ -84,44 +91,68 @@ func (k *Groups) ReadColumn(ctx context.Context, slice keyed.Slice, column int) 
 
 // computeChunks returns the groups in each column of slice, for each chunk of each part.
 func (k *Groups) computeChunks(ctx context.Context, slice keyed.Slice) ([][]keyed.Entries, error) {
-	// The chunks that run at once leave half of the free memory to the entries. The query's driver or relays may hold the rest.
-	concurrentCount := max(min(k.input.Parallelism, len(k.parts)), 1)
-	chunkBytes := 2 * memory.GetReservation(ctx).GetShareBytes() / int64(concurrentCount)
+	if spill := k.maybeLoadSpill(ctx, slice); spill != nil {
+		chunks, err := k.readSpill(ctx, spill, slice)
+		if _, isReadError := errors.AsType[*pagefile.ReadError](err); !isReadError {
+			return chunks, err
+		}
+		k.entries.Memory.Release()
+	}
 	partChunks := make([][][]keyed.Entries, len(k.parts))
-	err := cpu.ForEach(ctx, len(k.parts), k.input.Parallelism, func(index int) (err error) {
-		defer segment.RecoverReadError(&err)
-		partChunks[index], err = k.aggregatePart(ctx, &k.parts[index], slice, chunkBytes)
-		return err
+	err := k.scanChunks(ctx, slice, k.countChunkRows(ctx), func(partIndex int, columns []keyed.Entries) error {
+		partChunks[partIndex] = append(partChunks[partIndex], columns)
+		return nil
 	})
 	return slices.Concat(partChunks...), err
 }
 
-// aggregatePart returns the groups in each column of slice, for each chunk of the part's rows. A chunk reserves memory as if each
-// of its rows were a group. No slice, however narrow, divides the rows of one group, so only chunks keep that within the budget.
-func (k *Groups) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.Slice, chunkBytes int64) (chunks [][]keyed.Entries, err error) {
+// estimateRowBytes returns the memory that a chunk reserves for a row, as if each were a group.
+func (k *Groups) estimateRowBytes() int64 {
+	const pairBytes, accumulatorBytes = 64, 20
+	return int64(pairBytes + accumulatorBytes*len(k.table.Aggregates))
+}
+
+// countChunkRows returns the size of a chunk. No slice, however narrow, divides the rows of one group, so only chunks keep that within the budget.
+func (k *Groups) countChunkRows(ctx context.Context) int {
+	// The chunks that run at once leave half of the free memory to the entries. The query's driver or relays may hold the rest.
+	concurrentCount := max(min(k.input.Parallelism, len(k.parts)), 1)
+	chunkBytes := 2 * memory.GetReservation(ctx).GetShareBytes() / int64(concurrentCount)
+	return int(min(max(chunkBytes/k.estimateRowBytes(), 1), segment.MaxRows))
+}
+
+// scanChunks passes the groups in each column of slice to consume, for each chunk of each part. The calls for different parts may be concurrent.
+func (k *Groups) scanChunks(ctx context.Context, slice keyed.Slice, chunkRows int, consume func(partIndex int, columns []keyed.Entries) error) error {
+	return cpu.ForEach(ctx, len(k.parts), k.input.Parallelism, func(index int) (err error) {
+		defer segment.RecoverReadError(&err)
+		return k.aggregatePart(ctx, &k.parts[index], slice, chunkRows, func(columns []keyed.Entries) error { return consume(index, columns) })
+	})
+}
+
+// aggregatePart is scanChunks for one part.
+func (k *Groups) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.Slice, chunkRows int, consume func([]keyed.Entries) error) (err error) {
 	allowance := memory.NewAllowance(ctx)
 	defer allowance.Release()
 	rows, release := part.LoadRows(ctx, &k.input)
 	defer release()
 	if slice.End-slice.Start < keyed.HashLimit {
 		if rows, err = part.selectSlice(ctx, rows, &k.table, slice, k.input.CacheMemory); err != nil {
-			return nil, err
+			return err
 		}
 		defer rows.Release()
 	}
-	const pairBytes, accumulatorBytes = 64, 20
-	rowBytes := int64(pairBytes + accumulatorBytes*len(k.table.Aggregates))
-	for chunk := range rows.ScanChunks(int(min(chunkBytes/rowBytes, segment.MaxRows))) {
-		if err := allowance.Cover(int64(chunk.RowCount) * rowBytes); err != nil {
-			return nil, err
+	for chunk := range rows.ScanChunks(chunkRows) {
+		if err := allowance.Cover(int64(chunk.RowCount) * k.estimateRowBytes()); err != nil {
+			return err
 		}
 		columns, err := k.aggregateChunk(ctx, part, chunk, slice)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		chunks = append(chunks, columns)
+		if err := consume(columns); err != nil {
+			return err
+		}
 	}
-	return chunks, nil
+	return nil
 }
 
 func (k *Groups) aggregateChunk(ctx context.Context, part *keyedPart, rows *rowfilter.Selection, slice keyed.Slice) ([]keyed.Entries, error) {
