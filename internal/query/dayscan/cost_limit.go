@@ -98,7 +98,7 @@ func (d *Day) ChargeScans(ctx context.Context, scans ...Scan) {
 	d.task.costLimit.chargeCost(ctx, EstimateScanBytes(scans...))
 }
 
-// chargeEvaluations is ChargeScans for evaluating an expression on valueCount values.
-func (d *Day) chargeEvaluations(ctx context.Context, valueCount int) {
+// ChargeEvaluations is ChargeScans for evaluating an expression on valueCount values.
+func (d *Day) ChargeEvaluations(ctx context.Context, valueCount int) {
 	d.task.costLimit.chargeCost(ctx, evaluationCost*float64(valueCount))
 }

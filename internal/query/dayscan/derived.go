@@ -100,7 +100,7 @@ func (d *Day) derive(ctx context.Context, column *plan.DerivedColumn) *Derivatio
 	if !areFew {
 		return nil
 	}
-	d.chargeEvaluations(ctx, len(runs))
+	d.ChargeEvaluations(ctx, len(runs))
 	for index := 0; index < len(runs) && err == nil; index++ {
 		var result value.Value
 		result, err = program.EvaluateRow(inputs[index : index+1])

@@ -98,7 +98,7 @@ func (d *Day) deriveTexts(ctx context.Context, derived *Derivation, column *plan
 	e := &textEvaluation{Derivation: derived, column: column, program: program, maxRunCount: maxEvaluations >> d.task.SizeShift, hasRuns: true}
 	e.leaves, e.isDecidingPrefix = listLeaves(nil, d.task.Filter, column.Column), expression.MaybeNewPrefixTest(column.Expression)
 	if e.isDecidingPrefix == nil {
-		d.chargeEvaluations(ctx, derived.Source.DistinctCount)
+		d.ChargeEvaluations(ctx, derived.Source.DistinctCount)
 	}
 	wordCount := bitpack.CountSetWords(derived.Source.DistinctCount)
 	setBytes := int64(8 * wordCount * len(e.leaves))
@@ -134,7 +134,7 @@ func (e *textEvaluation) evaluateDictionary(ctx context.Context, day *Day) (isCo
 		if !stream.ScanBlocks(func(block segment.TextBlock) bool {
 			Yield(ctx)
 			if e.isDecidingPrefix != nil { // It is not known in advance how many texts their prefixes decide.
-				day.chargeEvaluations(ctx, e.evaluatedCount)
+				day.ChargeEvaluations(ctx, e.evaluatedCount)
 				e.evaluatedCount = 0
 			}
 			block.FirstCode += chunk.FirstCode

@@ -140,6 +140,9 @@ type entryWriter struct {
 
 func (g *Groups) encodePart(ctx context.Context, source *part, slice keyed.Slice) []keyed.Entries {
 	w := &entryWriter{table: &g.table, slice: slice, keys: source.NewKeyDecoder()}
+	for _, key := range source.Keys {
+		source.Day.ChargeEvaluations(ctx, int(key.Radix)) // Each value is decoded and hashed.
+	}
 	w.keys.LoadAllKeys()
 	source.computeTotals(ctx, w.restrictToSlice(source), segment.MaxRows, func(computed *totals) {
 		if w.columns == nil {
@@ -159,7 +162,7 @@ func (g *Groups) encodePart(ctx context.Context, source *part, slice keyed.Slice
 
 // restrictToSlice leaves out the cells of other slices, if the part can select those.
 func (w *entryWriter) restrictToSlice(source *part) *dayscan.Cover {
-	if !source.canSelectSlices(w.table) {
+	if w.slice.End-w.slice.Start == keyed.HashLimit || !source.canSelectSlices(w.table) {
 		return source.Cover
 	}
 	keyIndex := w.table.HashKeys[0]
