@@ -108,7 +108,7 @@ func (c Conjunction) ClassifyPage(pageIndex int) Coverage {
 
 // MatchBlocks implements Matcher.
 func (c Conjunction) MatchBlocks(firstBlock int, masks []bitpack.Mask) {
-	_ = c.matchOperands(context.Background(), firstBlock, masks) // The context never ends.
+	_ = c.matchInterruptibly(context.Background(), firstBlock, masks) // The context never ends.
 }
 
 // PrefetchPages implements Matcher.
@@ -152,7 +152,7 @@ func (d disjunction) ClassifyPage(pageIndex int) Coverage {
 }
 
 func (d disjunction) MatchBlocks(firstBlock int, masks []bitpack.Mask) {
-	_ = d.matchOperands(context.Background(), firstBlock, masks) // The context never ends.
+	_ = d.matchInterruptibly(context.Background(), firstBlock, masks) // The context never ends.
 }
 
 func (d disjunction) PrefetchPages(pageIndexes []int) { Conjunction(d).PrefetchPages(pageIndexes) }
@@ -175,7 +175,7 @@ func (n negation) ClassifyPage(pageIndex int) Coverage {
 }
 
 func (n negation) MatchBlocks(firstBlock int, masks []bitpack.Mask) {
-	_ = n.matchOperands(context.Background(), firstBlock, masks) // The context never ends.
+	_ = n.matchInterruptibly(context.Background(), firstBlock, masks) // The context never ends.
 }
 
 func removeMasks(masks, removed []bitpack.Mask) {

@@ -1,9 +1,11 @@
 package rowfilter
 
 import (
+	"context"
 	"math/bits"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -16,7 +18,21 @@ func (m *PatternMatcher) PrefetchPages(pageIndexes []int) { m.Column.Codes.Prefe
 
 // MatchBlocks implements Matcher.
 func (m *PatternMatcher) MatchBlocks(firstBlock int, masks []bitpack.Mask) {
+	_ = m.matchInterruptibly(context.Background(), firstBlock, masks) // The context never ends.
+}
+
+// yieldAfterGroup yields if a group has been evaluated since evaluatedCount was set. The rows of one page can complete every group of a segment.
+func (m *PatternMatcher) yieldAfterGroup(ctx context.Context, evaluatedCount *int32) error {
+	if m.evaluatedCount.Load() == *evaluatedCount {
+		return nil
+	}
+	*evaluatedCount = m.evaluatedCount.Load()
+	return cpu.Yield(ctx)
+}
+
+func (m *PatternMatcher) matchInterruptibly(ctx context.Context, firstBlock int, masks []bitpack.Mask) error {
 	m.allocateGroups()
+	evaluatedCount := m.evaluatedCount.Load()
 	page := m.Column.Codes.ReadPage(firstBlock / segment.PageBlocks)
 	page.Blocks = page.Blocks[firstBlock%segment.PageBlocks:]
 	var buffer [segment.PageBlocks]bitpack.Mask
@@ -34,13 +50,20 @@ func (m *PatternMatcher) MatchBlocks(firstBlock int, masks []bitpack.Mask) {
 		case outcome == matchesSome:
 			page.MatchSet(index, m.Matches, mask)
 		}
+		if err := m.yieldAfterGroup(ctx, &evaluatedCount); err != nil {
+			return err
+		}
 	}
 	if rowCount := bitpack.CountSelected(undecided); rowCount > 0 {
 		codes := bufferpool.Get[uint32](rowCount + bitpack.BlockSize)
 		defer bufferpool.Put(codes)
 		page.ExtractBlocks(bitpack.AllValues, undecided, codes[:cap(codes)])
-		removeRejected(masks, undecided, m.convertToOutcomes(codes[:rowCount]))
+		if err := m.convertToOutcomes(ctx, codes[:rowCount]); err != nil {
+			return err
+		}
+		removeRejected(masks, undecided, codes[:rowCount])
 	}
+	return nil
 }
 
 // classifyBlock also reports whether Matches is final for all codes of block, of which rowCount rows are selected.
@@ -67,14 +90,22 @@ func (m *PatternMatcher) classifyBlock(block bitpack.Block, rowCount int) (outco
 
 // convertToOutcomes replaces each of codes by 1 if it matches, and otherwise by 0. It first lists
 // the texts that must be read, so that their disk reads and cache misses overlap.
-func (m *PatternMatcher) convertToOutcomes(codes []uint32) []uint32 {
+func (m *PatternMatcher) convertToOutcomes(ctx context.Context, codes []uint32) error {
 	var singles, positions []uint32
+	defer func() {
+		bufferpool.Put(singles)
+		bufferpool.Put(positions)
+	}()
+	evaluatedCount := m.evaluatedCount.Load()
 	for start, end := 0, 0; start < len(codes); start = end {
 		index, testCount := codes[start]/segment.TextGroupSize, 1
 		for end = start + 1; end < len(codes) && codes[end]/segment.TextGroupSize == index; end++ {
 			testCount += int(min(codes[end]^codes[end-1], 1))
 		}
 		isEvaluated := m.MaybeEvaluateGroup(index, testCount)
+		if err := m.yieldAfterGroup(ctx, &evaluatedCount); err != nil {
+			return err
+		}
 		for position := start; position < end; position++ {
 			switch code := codes[position]; {
 			case isEvaluated:
@@ -94,10 +125,14 @@ func (m *PatternMatcher) convertToOutcomes(codes []uint32) []uint32 {
 			}
 		}
 		codes[positions[index]] = outcome
+		if (index+1)%maxSingleTests != 0 {
+			continue
+		}
+		if err := cpu.Yield(ctx); err != nil {
+			return err
+		}
 	}
-	bufferpool.Put(singles)
-	bufferpool.Put(positions)
-	return codes
+	return nil
 }
 
 // removeRejected clears the bits of masks that tested selects and whose element of outcomes is 0.

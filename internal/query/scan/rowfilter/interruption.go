@@ -8,16 +8,16 @@ import (
 	"github.com/shardstat/shardstat/internal/query/scan/bufferpool"
 )
 
-// compositeMatcher is a Matcher of other matchers, whose number has no limit. It keeps no context, because a filter may outlive one.
-type compositeMatcher interface {
-	// matchOperands is MatchBlocks that yields between patterns. After an error, which is that of ctx, masks is arbitrary.
-	matchOperands(ctx context.Context, firstBlock int, masks []bitpack.Mask) error
+// interruptibleMatcher can take long for one page: it tests texts, or has any number of operands. It keeps no context, because a filter may outlive one.
+type interruptibleMatcher interface {
+	// matchInterruptibly is MatchBlocks that yields. After an error, which is that of ctx, masks is arbitrary.
+	matchInterruptibly(ctx context.Context, firstBlock int, masks []bitpack.Mask) error
 }
 
 // MatchBlocksContext is matcher.MatchBlocks that ends soon after ctx. After an error, masks is arbitrary.
 func MatchBlocksContext(ctx context.Context, matcher Matcher, firstBlock int, masks []bitpack.Mask) error {
-	if composite, isComposite := matcher.(compositeMatcher); isComposite {
-		return composite.matchOperands(ctx, firstBlock, masks)
+	if interruptible, isInterruptible := matcher.(interruptibleMatcher); isInterruptible {
+		return interruptible.matchInterruptibly(ctx, firstBlock, masks)
 	}
 	matcher.MatchBlocks(firstBlock, masks)
 	return nil
@@ -33,14 +33,14 @@ func matchOperand(ctx context.Context, operand Matcher, cost CostClass, firstBlo
 	return MatchBlocksContext(ctx, operand, firstBlock, masks)
 }
 
-func (c Conjunction) matchOperands(ctx context.Context, firstBlock int, masks []bitpack.Mask) (err error) {
+func (c Conjunction) matchInterruptibly(ctx context.Context, firstBlock int, masks []bitpack.Mask) (err error) {
 	for index := 0; index < len(c) && err == nil && !AreEmpty(masks); index++ {
 		err = matchOperand(ctx, c[index].Matcher, c[index].Cost, firstBlock, masks)
 	}
 	return err
 }
 
-func (d disjunction) matchOperands(ctx context.Context, firstBlock int, masks []bitpack.Mask) (err error) {
+func (d disjunction) matchInterruptibly(ctx context.Context, firstBlock int, masks []bitpack.Mask) (err error) {
 	rejected := append(bufferpool.Get[bitpack.Mask](len(masks)), masks...)
 	defer bufferpool.Put(rejected)
 	for index := 0; index < len(d) && err == nil && !AreEmpty(rejected); index++ {
@@ -50,7 +50,7 @@ func (d disjunction) matchOperands(ctx context.Context, firstBlock int, masks []
 	return err
 }
 
-func (n negation) matchOperands(ctx context.Context, firstBlock int, masks []bitpack.Mask) error {
+func (n negation) matchInterruptibly(ctx context.Context, firstBlock int, masks []bitpack.Mask) error {
 	matches := append(bufferpool.Get[bitpack.Mask](len(masks)), masks...)
 	defer bufferpool.Put(matches)
 	err := MatchBlocksContext(ctx, n.Matcher, firstBlock, matches)
