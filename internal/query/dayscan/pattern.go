@@ -47,6 +47,7 @@ type patternLeaf struct {
 
 // resolvePattern returns a rangeLeaf if the matching codes are cheap to find and form few runs, as those of a directory do.
 func resolvePattern(ctx context.Context, dictionary *dayfile.Dictionary, source *dayfile.Source, predicate *plan.Predicate, task *Task) Filter {
+	Yield(ctx) // A filter may have thousands of patterns.
 	leaf := &patternLeaf{dictionary: dictionary, nullCode: int64(source.DistinctCount), parallelism: task.Parallelism, sizeShift: task.SizeShift}
 	for _, chunk := range dictionary.Chunks {
 		leaf.matchers = append(leaf.matchers, rowfilter.LoadDictionaryMatcher(chunk, predicate))
@@ -266,6 +267,7 @@ func (c patternCondition) Filter(page *projection.Page, selection *intpack.Bitma
 		intpack.MatchSet(values, page.CountCells(), *matches, selection)
 		return
 	}
+	Yield(page.GetContext())
 	var codes []int64
 	for cell := range bitpack.Set(selection[:]).ScanValues() {
 		if code := values[cell]; code != c.nullCode && (len(codes) == 0 || codes[len(codes)-1] != code) {

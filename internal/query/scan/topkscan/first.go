@@ -69,7 +69,7 @@ func (p *totalsPart) listFirstKeys(ctx context.Context, page topk.Page) (first [
 	// A range has about this many selected keys at most, which limits the memory of the list.
 	const maxRangeKeys = 1 << 16
 	start, end := p.findPageCodes(page)
-	codesPerKey, tester := p.key.DistinctCount/max(p.rows.maxCount, 1)+1, p.newKeyTester()
+	codesPerKey, tester := p.key.DistinctCount/max(p.rows.maxCount, 1)+1, p.newKeyTester(ctx)
 	// Each range takes a scan of all selected rows, unless runs lead to its own.
 	keyCount := 4*page.Size + chunkCodes
 	if p.isInKeyOrder() {

@@ -2,6 +2,7 @@ package topkscan
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -48,7 +49,7 @@ func (t *Totals) sampleFlatSelection() (matchCount int, isFlat bool) {
 	if slices.ContainsFunc(t.parts, func(part *totalsPart) bool { return part.sample == nil }) {
 		largest := slices.MaxFunc(t.parts, func(a, b *totalsPart) int { return cmp.Compare(a.rows.maxCount, b.rows.maxCount) })
 		// A sample reads pages of texts at random, which a few hot keys usually show to be needless.
-		if largest.hasFrequentMatch() {
+		if largest.hasFrequentMatch(t.ctx) {
 			return 0, false
 		}
 		t.maybeListMatches()
@@ -70,9 +71,9 @@ func (t *Totals) adoptSamples() {
 }
 
 // hasFrequentMatch reports whether one of the part's most frequent keys matches the patterns.
-func (p *totalsPart) hasFrequentMatch() bool {
+func (p *totalsPart) hasFrequentMatch(ctx context.Context) bool {
 	const keyCount = 256
 	keys, _ := p.openWholeDirectory()
-	tester := p.newKeyTester()
+	tester := p.newKeyTester(ctx)
 	return len(tester.keepMatches(keys.listKeys(max(keys.findResidual(keyCount), maxFlatCount), math.MaxUint64))) > 0
 }

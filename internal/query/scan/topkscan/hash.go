@@ -20,8 +20,8 @@ type keyHasher struct {
 	indexes []int
 }
 
-func (p *totalsPart) newKeyHasher() *keyHasher {
-	return &keyHasher{keyTester: p.newKeyTester(), key: p.key, reader: p.key.NewDigestReader()}
+func (p *totalsPart) newKeyHasher(ctx context.Context) *keyHasher {
+	return &keyHasher{keyTester: p.newKeyTester(ctx), key: p.key, reader: p.key.NewDigestReader()}
 }
 
 // hashMatches removes the keys that fail a pattern, and hashes the others. Their codes ascend.
@@ -61,6 +61,7 @@ func (h *keyHasher) hasUndecidedGroup(totals []keyTotal) bool {
 func (h *keyHasher) matchAndHashTexts(totals []keyTotal) []keyTotal {
 	matches, pattern := totals[:0], h.patterns[0]
 	for block := range h.key.ScanTextBlocks(int(totals[0].getCode()), int(totals[len(totals)-1].getCode())+1) {
+		h.addTests(len(block.Ends))
 		var isFound [segment.TextBlockSize]bool
 		pattern.MatchPatternInBlock(block, func(code int) { isFound[code-block.FirstCode] = true })
 		for ; len(totals) > 0 && int(totals[0].getCode()) < block.FirstCode+len(block.Ends); totals = totals[1:] {
@@ -70,7 +71,7 @@ func (h *keyHasher) matchAndHashTexts(totals []keyTotal) []keyTotal {
 			}
 		}
 	}
-	others := keyTester{patterns: h.patterns[1:], texts: h.key.NewTextReader()}
+	others := keyTester{patterns: h.patterns[1:], texts: h.key.NewTextReader(), pacer: h.pacer}
 	return others.keepMatches(matches)
 }
 
@@ -115,7 +116,8 @@ func (p *totalsPart) hashHead(minWeight uint64) {
 			p.head.copyHashes(frequent)
 		}
 	}
-	p.newKeyHasher().hashScatteredKeys(p.head.totals, minWeight)
+	hasher := keyHasher{key: p.key, reader: p.key.NewDigestReader()} // The head has only keys that match.
+	hasher.hashScatteredKeys(p.head.totals, minWeight)
 }
 
 func (l *keyList) countUnhashed(minWeight uint64) (count int) {
@@ -151,7 +153,7 @@ func (p *totalsPart) scanHashedKeys(ctx context.Context, codes bitpack.Range, vi
 		visit(p.head.totals)
 		return
 	}
-	hasher := p.newKeyHasher()
+	hasher := p.newKeyHasher(ctx)
 	p.scanTotals(ctx, codes, new(uint64), func(totals []keyTotal) { visit(hasher.hashMatches(totals)) })
 }
 

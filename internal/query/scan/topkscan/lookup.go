@@ -121,7 +121,7 @@ func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, sel
 	}
 	totals, keys = separateKnownKeys(keys, p.lookedUp, totals)
 	if len(keys) > 0 {
-		tester := p.newKeyTester()
+		tester := p.newKeyTester(ctx)
 		found := p.computeTotals(ctx, tester.keepMatches(slices.Clone(keys)))
 		for index := range keys {
 			if keys[index].sum = absentSum; len(found) > 0 && found[0].getCode() == keys[index].getCode() {

@@ -34,7 +34,7 @@ func (m *keyMerger) mergeRange(startCodes, endCodes []int) []topk.Entry {
 func (m *keyMerger) appendDigests(digests []segment.Digest, partIndex int, codes bitpack.Range) []segment.Digest {
 	part, counts := m.parts[partIndex], m.counts[partIndex]
 	if !part.areAllPatternsDecided() {
-		hasher := part.newKeyHasher()
+		hasher := part.newKeyHasher(m.ctx)
 		addKeys := func(totals []keyTotal) {
 			digests = bufferpool.Grow(digests, len(totals))
 			for _, total := range hasher.hashMatches(totals) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -37,11 +38,15 @@ type keyTester struct {
 	patterns []*rowfilter.PatternMatcher
 	texts    segment.TextReader
 	codes    []uint32
+	pacer    *cpu.Pacer
 }
 
-func (p *totalsPart) newKeyTester() keyTester {
-	return keyTester{patterns: p.patterns, texts: p.key.NewTextReader()}
+func (p *totalsPart) newKeyTester(ctx context.Context) keyTester {
+	return keyTester{patterns: p.patterns, texts: p.key.NewTextReader(), pacer: cpu.NewPacer(ctx)}
 }
+
+// addTests yields in proportion to the texts that are tested, since neither their length nor the number of patterns is small.
+func (t *keyTester) addTests(textCount int) { segment.RaiseReadError(t.pacer.AddSteps(textCount)) }
 
 func (p *totalsPart) areAllPatternsDecided() bool {
 	return !slices.ContainsFunc(p.patterns, func(pattern *rowfilter.PatternMatcher) bool { return !pattern.IsDecided() })
@@ -72,6 +77,7 @@ func (p *totalsPart) limitKeyEstimate() {
 // matchKey is fastest for ascending codes.
 func (t *keyTester) matchKey(code uint32) bool {
 	for _, pattern := range t.patterns {
+		t.addTests(1)
 		if !pattern.MatchCode(&t.texts, code) {
 			return false
 		}
@@ -82,6 +88,7 @@ func (t *keyTester) matchKey(code uint32) bool {
 // keepMatches removes the keys that fail a pattern. Their codes ascend.
 func (t *keyTester) keepMatches(totals []keyTotal) []keyTotal {
 	for _, pattern := range t.patterns {
+		t.addTests(len(totals))
 		if pattern.IsDecided() {
 			totals = keepMembers(totals, pattern.Matches)
 			continue
@@ -122,8 +129,12 @@ func (t *keyTester) testSingleTexts(pattern *rowfilter.PatternMatcher, totals []
 		for end < len(totals) && totals[end].getCode()/segment.TextGroupSize == group {
 			end++
 		}
+		if pattern.IsGroupEvaluated(group) {
+			continue
+		}
 		// A hot key is cheaper to read than anything about its group.
-		if pattern.IsGroupEvaluated(group) || !areAllHot(totals[start:end], hotCodes) && pattern.MaybeEvaluateGroup(group, end-start) {
+		if !areAllHot(totals[start:end], hotCodes) && pattern.MaybeEvaluateGroup(group, end-start) {
+			t.addTests(segment.TextGroupSize)
 			continue
 		}
 		for index := range totals[start:end] {
@@ -134,6 +145,7 @@ func (t *keyTester) testSingleTexts(pattern *rowfilter.PatternMatcher, totals []
 	isFound := make([]bool, len(candidates))
 	for index, text := range pattern.Column.ScanKeys(candidates) {
 		isFound[index] = pattern.MatchPattern(text)
+		t.addTests(1)
 	}
 	for _, code := range t.codes {
 		isMatch := false

@@ -119,7 +119,7 @@ func keepHeavyKeys(totals []keyTotal, minWeight uint64) []keyTotal {
 
 // scanLeaders counts every key, and keeps the heaviest. It tests patterns only on keys that are among the heaviest so far.
 func (p *totalsPart) scanLeaders(ctx context.Context, goal leaderGoal) keyList {
-	limit, tester := p.chooseScanLimit(goal), p.newKeyTester()
+	limit, tester := p.chooseScanLimit(goal), p.newKeyTester(ctx)
 	var heavyRows *rowSet
 	if p.prefersSketch(ctx, limit, goal.residual) {
 		rows, residual, release := p.listHeavyRows(ctx, limit, goal.residual)
@@ -214,7 +214,7 @@ func (p *totalsPart) sampleMatches(ctx context.Context) matchSample {
 		return *p.sample
 	}
 	const minStride, maxSampleSize = 1024, 256
-	rows, tester, sample := p.listMatchingRows(ctx), p.newKeyTester(), matchSample{}
+	rows, tester, sample := p.listMatchingRows(ctx), p.newKeyTester(ctx), matchSample{}
 	stride := max(rows.maxCount/maxSampleSize, minStride)
 	next := stride / 2
 	for block, mask := range rows.blocks {

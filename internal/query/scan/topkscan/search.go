@@ -100,7 +100,7 @@ func (p *totalsPart) maybeOpenLeadingDirectory(goal leaderGoal) (keys directory,
 }
 
 func (p *totalsPart) searchKeys(ctx context.Context, keys directory, goal leaderGoal) (keyList, bool) {
-	s := &keySearch{totalsPart: p, keys: keys, goal: goal, tester: p.newKeyTester(), leaders: emptyKeyList, needsCorrection: keys.isExact}
+	s := &keySearch{totalsPart: p, keys: keys, goal: goal, tester: p.newKeyTester(ctx), leaders: emptyKeyList, needsCorrection: keys.isExact}
 	if keys.subset == nil && !keys.hasOnlyTermKeys {
 		s.levels = p.key.OpenLevels(p.query.weight.ID)
 	}
