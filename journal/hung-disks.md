@@ -18,7 +18,7 @@ On a worker only the calls on copies hang, so the probe passes. The check knows 
 | Coordinator: the 7 calls on the log | Passes | |
 
 So it finds all four, and the hung checkpoints. Its first version missed the removal, because it drained before the load had purged a table. It takes 28 s, and about 75 s under the race detector, in child processes.
-It does not hang the calls of a starting node, nor the small files of a worker's membership, which are not timed. `OpenForAppend`, `Prefetch` and direct reads are timed, but its files are too small for them.
+It does not hang the calls of a starting node, nor those on the small files of a worker's membership. `OpenForAppend`, `Prefetch` and direct reads are timed, but its files are too small for them.
 
 ## What counts as hung
 

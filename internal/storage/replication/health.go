@@ -32,7 +32,7 @@ func (n *Node) monitorDisk() {
 
 // measureDiskSpace records the zero DiskSpace if the file system does not report its size.
 func (n *Node) measureDiskSpace() {
-	space, _ := n.store.GetSpace()
+	space, _ := n.config.FS.GetSpace(n.config.Directory)
 	n.diskSpace.Store(&catalog.DiskSpace{FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes})
 }
 

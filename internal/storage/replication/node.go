@@ -111,6 +111,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.config.FS = n.store.MonitorCalls(config.FS)
 	n.heartbeats, n.failures.requests = wakeup.NewSignal(), wakeup.NewSignal()
 	n.failures.failures = map[snapshot.WorkerID]*appendFailure{}
 	n.measureDiskSpace()

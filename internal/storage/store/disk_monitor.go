@@ -58,8 +58,8 @@ func (s *Store) IsDiskPartlyHung() bool {
 	return !s.isDiskFailing.Load() && len(s.stalls.ListHungCalls()) > 0
 }
 
-// GetSpace measures the disk. It blocks while the disk hangs.
-func (s *Store) GetSpace() (vfs.Space, error) { return s.config.FS.GetSpace(s.config.Directory) }
+// MonitorCalls returns an FS for other files on the store's disk, whose hung calls count for IsDiskFailing too.
+func (s *Store) MonitorCalls(base vfs.FS) vfs.FS { return s.stalls.MonitorCalls(base) }
 
 // IsDiskHung reports whether a probe or a read has been waiting for diskTimeoutSeconds. A disk that only refuses writes is not hung.
 func (s *Store) IsDiskHung() bool {

@@ -178,7 +178,7 @@ const freeSpaceDivisor = 2
 
 // measureSpace returns an unlimited disk if its size is unknown, which thus restricts nothing.
 func (s *Store) measureSpace() vfs.Space {
-	space, err := s.GetSpace()
+	space, err := s.config.FS.GetSpace(s.config.Directory)
 	if err != nil {
 		return vfs.Space{FreeBytes: 1 << 61}
 	}
