@@ -5,4 +5,4 @@
 - **Cause:** The reader of each key cached 1,024 results of the reader of the earlier keys, whatever their length.
 - **Fix:** It keeps only the last result that has over 512 bytes.
 - **Test:** `TestKeyReaderCachesOneLongResult`.
-- **Cost:** An allocation for each change of such a result.
+- **Cost:** A copy of a short result when it enters the cache.

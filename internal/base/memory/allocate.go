@@ -2,7 +2,6 @@ package memory
 
 import (
 	"context"
-	"slices"
 	"unsafe"
 )
 
@@ -30,12 +29,7 @@ func (a *Allowance) Add(byteCount int64) error {
 
 // MakeSlice returns a slice of elementCount zero values, once the reservation of ctx has grown by its size.
 func MakeSlice[T any](ctx context.Context, elementCount int) ([]T, error) {
-	return Allocate[T](NewAllowance(ctx), elementCount)
-}
-
-// Allocate is MakeSlice for memory that allowance.Release returns.
-func Allocate[T any](allowance *Allowance, elementCount int) ([]T, error) {
-	if err := allowance.Add(CountElementBytes[T](elementCount)); err != nil {
+	if err := NewAllowance(ctx).Add(CountElementBytes[T](elementCount)); err != nil {
 		return nil, err
 	}
 	return make([]T, elementCount), nil
@@ -50,5 +44,5 @@ func GrowSlice[Slice ~[]T, T any](allowance *Allowance, elements Slice, addedCou
 	if err := allowance.Add(CountElementBytes[T](capacity - cap(elements))); err != nil {
 		return elements, err
 	}
-	return append(slices.Grow(Slice(nil), capacity), elements...), nil
+	return append(make(Slice, 0, capacity), elements...), nil
 }

@@ -69,7 +69,7 @@ type Budget struct {
 	reservedBytes atomic.Int64
 	// cacheBytes is the capacity that resizeCache has received last.
 	cacheBytes atomic.Int64
-	// surplusBytes is what LimitRuntime has added to the Go memory limit and to the page cache.
+	// surplusBytes is what LimitRuntime has added to the Go memory limit and to the page cache. It is negative for a small budget.
 	surplusBytes int64
 	// pacer is nil unless LimitRuntime has set the collector's pace.
 	pacer *pacer

@@ -15,6 +15,8 @@ const (
 	runtimeLimitPercent = 88
 	// Those grow far less than the budget does, so a large one leaves them only minExternalBytes and 1/externalDivisor of itself.
 	minExternalBytes, externalDivisor = 192 << 20, 100
+	// The executable alone has over 30 MiB resident, so a small budget leaves them executableBytes, up to 1/executableDivisor of itself.
+	executableBytes, executableDivisor = 48 << 20, 5
 
 	// By default the collector lets the heap double. That wastes most of a heap that consists of cached pages, which
 	// hold no pointers and cost nothing to mark, so the heap may grow by only gcPercent. An idle node has a live heap
@@ -47,6 +49,11 @@ func computeSurplusBytes(budgetBytes, machineBytes int64) int64 {
 	return max(0, limitBytes-budgetBytes*runtimeLimitPercent/100)
 }
 
+// computeDeficitBytes returns by how much the Go memory limit must stay below runtimeLimitPercent of budgetBytes.
+func computeDeficitBytes(budgetBytes int64) int64 {
+	return max(0, min(executableBytes, budgetBytes/executableDivisor)-budgetBytes*(100-runtimeLimitPercent)/100)
+}
+
 // LimitRuntime makes the garbage collector keep the process within the budget. GOMEMLIMIT and GOGC take precedence.
 // It must precede any other use of the budget.
 func (b *Budget) LimitRuntime() {
@@ -54,7 +61,7 @@ func (b *Budget) LimitRuntime() {
 	ballast.Store(new(make([]byte, ballastBytes)))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		machineSize, _ := GetMachineSize() // If it is unknown, there is no surplus.
-		b.surplusBytes = computeSurplusBytes(b.totalBytes, int64(machineSize))
+		b.surplusBytes = computeSurplusBytes(b.totalBytes, int64(machineSize)) - computeDeficitBytes(b.totalBytes)
 		b.cacheBytes.Store(b.GetCacheBytes())
 		debug.SetMemoryLimit(b.totalBytes*runtimeLimitPercent/100 + b.surplusBytes + ballastBytes)
 	}

@@ -19,3 +19,10 @@ func TestSurplusLeavesRoomInTheBudgetAndOnTheMachine(t *testing.T) {
 		require.Equal(t, test.expectedMiB, computeSurplusBytes(test.budgetMiB*mebibyte, test.machineMiB*mebibyte)/mebibyte, "%+v", test)
 	}
 }
+
+func TestSmallBudgetLeavesRoomForTheExecutable(t *testing.T) {
+	for budgetMiB, expectedMiB := range map[int64]int64{64: 51, 256: 208, 400: 352, 1024: 901} {
+		limitBytes := budgetMiB<<20*runtimeLimitPercent/100 - computeDeficitBytes(budgetMiB<<20)
+		require.InDelta(t, expectedMiB, limitBytes>>20, 1, "budget of %d MiB", budgetMiB)
+	}
+}

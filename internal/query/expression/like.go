@@ -166,7 +166,7 @@ func replaceLikeEscape(arguments []Datum) (Datum, error) {
 func newLikeMatcher(site callSite) implementation {
 	foldCase := func(text string) string { return text }
 	if site.Function != Like {
-		foldCase = newScratchLowerer()
+		foldCase = site.meter.lowerInScratch
 	}
 	compile := memoize(func(pattern string) (LikePattern, error) { return CompileLikePattern(foldCase(pattern)) })
 	return func(arguments []Datum) (Datum, error) {
@@ -175,11 +175,8 @@ func newLikeMatcher(site callSite) implementation {
 	}
 }
 
-// newScratchLowerer returns a ToLower that does not allocate. Its result is valid until its next call.
-func newScratchLowerer() func(string) string {
-	var scratch []byte
-	return func(text string) string {
-		scratch = substring.AppendLowercase(scratch[:0], viewBytes(text))
-		return unsafe.String(unsafe.SliceData(scratch), len(text))
-	}
+// lowerInScratch is a ToLower that does not allocate. Its result is valid until its next call.
+func (m *workMeter) lowerInScratch(text string) string {
+	m.lowercaseText = substring.AppendLowercase(m.lowercaseText[:0], viewBytes(text))
+	return unsafe.String(unsafe.SliceData(m.lowercaseText), len(text))
 }

@@ -34,6 +34,8 @@ type workMeter struct {
 	argumentBytes int
 	// cachedBytes estimates the caches of all calls. lastAutomatonBytes is set by the running call, if that matches a regular expression.
 	cachedBytes, lastAutomatonBytes int
+	// lowercaseText is the buffer of lowerInScratch, which thousands of patterns can share.
+	lowercaseText []byte
 }
 
 // addArgument counts at most MaxTextBytes, because a longer text is not one that the evaluation has allocated.

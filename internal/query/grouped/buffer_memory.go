@@ -49,14 +49,14 @@ func (m *bufferMemory) coverTotal() bool {
 
 func (m *bufferMemory) release() { m.allowance.Release() }
 
-// reportMemory covers finished reports until they are merged or returned. It is safe for concurrent use.
-type reportMemory struct {
+// sharedMemory covers the buffers that the goroutines of one call share, such as finished reports. It is safe for concurrent use.
+type sharedMemory struct {
 	ctx       context.Context
 	byteCount atomic.Int64
 }
 
-func (m *reportMemory) addReports(reports ...[]byte) error {
-	byteCount := int64(countReportBytes(reports))
+func (m *sharedMemory) addBuffers(buffers ...[]byte) error {
+	byteCount := int64(countReportBytes(buffers))
 	if byteCount < minReservedBytes {
 		return nil
 	}
@@ -67,7 +67,7 @@ func (m *reportMemory) addReports(reports ...[]byte) error {
 	return nil
 }
 
-func (m *reportMemory) release() {
+func (m *sharedMemory) release() {
 	if byteCount := m.byteCount.Swap(0); byteCount > 0 {
 		memory.GetReservation(m.ctx).Shrink(byteCount)
 	}

@@ -25,6 +25,11 @@ func (o *Operator) combineReports(reports [][]byte, pieceCount int, isFinal bool
 	if err != nil {
 		return nil, err
 	}
+	groupKeys := sharedMemory{ctx: o.Context}
+	defer groupKeys.release()
+	if err := groupKeys.addBuffers(buffers.arena); err != nil {
+		return nil, err
+	}
 	c, shareCount := &combination{o, subrequests, pieceCount, isFinal}, 1
 	if o.Parallelism > 1 {
 		shareCount = max(1, min(countReportBytes(reports)/minShareBytes, sharesPerThread*o.Parallelism, len(subrequests)))

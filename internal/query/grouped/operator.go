@@ -36,14 +36,17 @@ func (o *Operator) ReportParts(ctx context.Context, source Source, seed uint64) 
 	if err != nil {
 		return nil, err
 	}
-	reports, finished := make([][]byte, source.CountParts()), reportMemory{ctx: ctx}
+	reports, finished := make([][]byte, source.CountParts()), sharedMemory{ctx: ctx}
 	defer finished.release()
+	if err := finished.addBuffers(buffers.arena); err != nil {
+		return nil, err
+	}
 	err = source.ScanParts(o.IsUndivided || len(o.CommonSubrequest) > 0, func(index int, part Part) (err error) {
 		reports[index], err = o.reportPart(ctx, part, subrequests, o.Seed^seed+uint64(index)<<32)
 		if err != nil {
 			return err
 		}
-		return finished.addReports(reports[index])
+		return finished.addBuffers(reports[index])
 	})
 	if err != nil {
 		return nil, err
@@ -56,9 +59,9 @@ func (o *Operator) ReportParts(ctx context.Context, source Source, seed uint64) 
 func (o *Operator) JoinParts(reports [][]byte, recordCount uint64) (_ []byte, err error) {
 	isFinal := recordCount > 0 && recordCount == o.WholeRecordCount
 	if len(reports) != 1 || isFinal {
-		inputs := reportMemory{ctx: o.Context}
+		inputs := sharedMemory{ctx: o.Context}
 		defer inputs.release()
-		if err := inputs.addReports(reports...); err != nil {
+		if err := inputs.addBuffers(reports...); err != nil {
 			return nil, err
 		}
 		if reports, err = o.combineReports(reports, 1, isFinal); err != nil {

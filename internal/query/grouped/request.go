@@ -113,12 +113,14 @@ func encodeSubrequests(subrequests []subrequest) []byte {
 type subrequestList struct {
 	subrequests []subrequest
 	arena       []byte
+	groupEnds   []int
 }
 
 // decodeSubrequests returns subrequests that are valid until the next call.
 func (l *subrequestList) decodeSubrequests(encoded []byte) ([]subrequest, error) {
 	reader := wire.NewReader(encoded)
 	subrequests, arena := resize(l.subrequests, reader.ReadCount()), l.arena[:0]
+	l.groupEnds = resize(l.groupEnds, len(subrequests))
 	var groups groupSequence
 	for index := range subrequests {
 		start, header := len(arena), reader.ReadUint()
@@ -128,7 +130,12 @@ func (l *subrequestList) decodeSubrequests(encoded []byte) ([]subrequest, error)
 			arena = appendFrontCoded(arena, reader, groups.previous)
 		}
 		groups.advance(arena[start:])
-		subrequests[index] = subrequest{group: groups.previous, body: reader.ReadFixed(int(header >> 1))}
+		subrequests[index], l.groupEnds[index] = subrequest{body: reader.ReadFixed(int(header >> 1))}, len(arena)
+	}
+	// A group that pointed into arena before its last growth would keep the earlier array alive.
+	start := 0
+	for index, end := range l.groupEnds {
+		subrequests[index].group, start = arena[start:end], end
 	}
 	l.subrequests, l.arena = subrequests, arena
 	return subrequests, reader.Finish()

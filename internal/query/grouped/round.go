@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/query/nullsums"
 )
@@ -77,6 +78,9 @@ func (r *Round) Divide(count int) (requests []Request) {
 // runSubrequests returns the finalized section for each subrequest. It takes more than one round only if they exceed the nodes' memory.
 func runSubrequests(ctx context.Context, cluster Cluster, sizes Sizes, method string, shared Request, subrequests []subrequest) (sections [][]byte, _ error) {
 	const maxFailureCount, divisor = 3, 4
+	// The cluster covers the results of a round only until the next one.
+	earlierResults := memory.NewAllowance(ctx)
+	defer earlierResults.Release()
 	planRounds := func(maxBytes float64) []*Round {
 		rounds := divideStep(method, shared, subrequests[len(sections):], maxBytes)
 		if shared.IsForLeaders() && sizes.MaxStepBytes > 0 {
@@ -95,6 +99,12 @@ func runSubrequests(ctx context.Context, cluster Cluster, sizes Sizes, method st
 			return nil, err
 		}
 		sections, rounds = append(sections, results...), rounds[1:]
+		if len(rounds) == 0 {
+			break
+		}
+		if err := earlierResults.Add(int64(countReportBytes(results))); err != nil {
+			return nil, err
+		}
 	}
 	return sections, nil
 }

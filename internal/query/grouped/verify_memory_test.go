@@ -77,3 +77,17 @@ func TestFrontCodedKeysAreReservedWhereverTheyAreDecoded(t *testing.T) {
 		require.EqualValues(t, index, binary.BigEndian.Uint32(leader.Key[longKeyBytes-4:]))
 	}
 }
+
+func TestDecodedGroupsShareOneArray(t *testing.T) {
+	subrequests := make([]subrequest, 100)
+	for index := range subrequests {
+		subrequests[index].group = binary.BigEndian.AppendUint32(make([]byte, longKeyBytes), uint32(index*index))
+	}
+	var list subrequestList
+	decoded, err := list.decodeSubrequests(encodeSubrequests(subrequests))
+	require.NoError(t, err)
+	for index := range decoded {
+		require.Equal(t, subrequests[index].group, decoded[index].group)
+		require.Same(t, &list.arena[index*(longKeyBytes+4)], &decoded[index].group[0])
+	}
+}

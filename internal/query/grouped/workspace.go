@@ -38,7 +38,7 @@ func acquireWorkspace() *workspace { return workspaces.Get().(*workspace) }
 // release is for a workspace whose last use has succeeded, because a failure may leave sections pending.
 func (w *workspace) release() {
 	const maxRecycledBytes = 16 << 20 // No reservation covers the pool.
-	isLarge := w.scan.memory != nil && w.scan.memory.allowance.GetBytes() > maxRecycledBytes
+	isLarge := cap(w.arena) > maxRecycledBytes || w.scan.memory != nil && w.scan.memory.allowance.GetBytes() > maxRecycledBytes
 	w.scan.ctx, w.scan.part, w.scan.memory, w.verifier.memory = nil, nil, nil, nil
 	if !isLarge {
 		workspaces.Put(w)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -39,7 +40,7 @@ func (f *Fold) listColumns() (columns []plan.Column) {
 	return columns
 }
 
-func (f *Fold) foldGroups(divided *groupSet) ([][]value.Value, error) {
+func (f *Fold) foldGroups(allowance *memory.Allowance, divided *groupSet) ([][]value.Value, error) {
 	columns, folded := f.listColumns(), newGroupSet(f.listMergeable(), 0)
 	// The histogram of a folded group and a column is at group*len(columns) + the column's index.
 	var histograms []histogram
@@ -61,7 +62,16 @@ func (f *Fold) foldGroups(divided *groupSet) ([][]value.Value, error) {
 		}
 	}
 	rows, err := folded.listRows(folded.listGroups(), f.KeyCount)
-	for group := 0; group < len(rows) && err == nil; group++ {
+	if err != nil {
+		return nil, err
+	}
+	for group := range rows {
+		// A group of one value can have a thousand percentiles. Each is a cell with a key, and is then encoded.
+		const resultBytes = 48
+		if err := allowance.Add(int64(len(f.Aggregates)) * resultBytes); err != nil {
+			return nil, err
+		}
+		rows[group] = slices.Grow(rows[group], len(f.Aggregates))
 		for index, call := range f.Aggregates {
 			if !call.Function.IsMergeable() {
 				values := &histograms[group*len(columns)+slices.Index(columns, call.Column)]
@@ -69,7 +79,7 @@ func (f *Fold) foldGroups(divided *groupSet) ([][]value.Value, error) {
 			}
 		}
 	}
-	return rows, err
+	return rows, nil
 }
 
 func skipCells(key aggregate.GroupKey, count int) aggregate.GroupKey {

@@ -46,6 +46,8 @@ func (r *Reduction) estimateRowBytes(table *Table) int {
 
 // reduceGroups returns encoded rows, or with Outer an encoded OuterResult.
 func (r *Reduction) reduceGroups(ctx context.Context, table *Table, groups *groupSet) (_ []byte, err error) {
+	allowance := memory.NewAllowance(ctx)
+	defer allowance.Release()
 	var rows [][]value.Value
 	switch rollup := maybeNewRollup(table, r); {
 	case rollup != nil:
@@ -56,7 +58,7 @@ func (r *Reduction) reduceGroups(ctx context.Context, table *Table, groups *grou
 	case r.Selection != nil:
 		rows, err = groups.listRows(r.Selection.selectGroups(groups), len(table.GroupBy))
 	case r.Fold != nil:
-		rows, err = r.Fold.foldGroups(groups)
+		rows, err = r.Fold.foldGroups(allowance, groups)
 	default:
 		rows, err = groups.listRows(groups.listGroups(), len(table.GroupBy))
 	}

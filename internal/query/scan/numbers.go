@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
@@ -27,6 +28,16 @@ func NewNumberReader(column *segment.Column, useCount int) NumberReader {
 		reader.usesUntilDecoding = 0
 	}
 	return reader
+}
+
+// LimitDictionary returns the size of the decoded dictionary that r may keep alive, even after the page cache has evicted it.
+// If that would exceed maxBytes, r decodes none, and the result is 0.
+func (r *NumberReader) LimitDictionary(maxBytes int64) int64 {
+	if byteCount := 8 * int64(r.Column.DistinctCount); r.Column.DistinctCount <= segment.MaxLoadedNumbers && byteCount <= maxBytes {
+		return byteCount
+	}
+	r.usesUntilDecoding = math.MaxInt
+	return 0
 }
 
 // ReadNumbers returns the numbers of one block's codes, which are valid until the next call.

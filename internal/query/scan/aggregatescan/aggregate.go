@@ -9,6 +9,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/keyed"
@@ -77,7 +78,7 @@ func aggregateSlice(ctx context.Context, input *scan.Input, slice segment.Slice,
 	if rows.RowCount == 0 {
 		return nil
 	}
-	groups, err := grouping.NewNumbering(rows, groupBy, plan.MaxResultRows)
+	groups, err := grouping.NewNumberingForArrays(rows, groupBy, plan.MaxResultRows, len(aggregates))
 	if err != nil {
 		return err
 	}
@@ -129,7 +130,7 @@ func AggregateSelection(
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	groups, err := grouping.NewNumbering(rows, groupBy, maxGroupCount)
+	groups, err := grouping.NewNumberingForArrays(rows, groupBy, maxGroupCount, len(aggregates))
 	if err != nil {
 		return nil, err
 	}
@@ -159,6 +160,7 @@ func newAggregation(rows *rowfilter.Selection, groups *grouping.Numbering, aggre
 
 func aggregateGroups(ctx context.Context, rows *rowfilter.Selection, groups *grouping.Numbering, aggregates []plan.Aggregate, streams *streamer) (*Aggregation, error) {
 	a := newAggregation(rows, groups, aggregates, streams)
+	a.limitDictionaries(ctx)
 	pending, err := slices.Clone(a.accumulators), error(nil)
 	if rows.IsComplete() {
 		pending, err = a.addStoredResults(ctx, rows.Segment, pending)
@@ -170,6 +172,19 @@ func aggregateGroups(ctx context.Context, rows *rowfilter.Selection, groups *gro
 		err = a.finish()
 	}
 	return a.keepUnlessFailed(err)
+}
+
+// limitDictionaries bounds the decoded dictionaries that the accumulators keep alive outside any reservation. One always fits.
+func (a *Aggregation) limitDictionaries(ctx context.Context) {
+	const memoryDivisor = 4
+	remainingBytes := max(memory.GetReservation(ctx).GetMaxBytes()/memoryDivisor, 8*segment.MaxLoadedNumbers)
+	for _, each := range a.accumulators {
+		if sum, isSum := each.(*sumAccumulator); isSum {
+			remainingBytes -= sum.LimitDictionary(remainingBytes)
+		} else if sum, isSum := each.(*doubleAccumulator); isSum {
+			remainingBytes -= sum.LimitDictionary(remainingBytes)
+		}
+	}
 }
 
 func (a *Aggregation) addAccumulator(rows *rowfilter.Selection, call plan.Aggregate) aggregateOutput {

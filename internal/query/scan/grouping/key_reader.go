@@ -16,8 +16,8 @@ type KeyReader struct {
 	// earlier reads the other keys, if there are any. earlierCells caches their cells, by their number modulo its length.
 	earlier      *KeyReader
 	earlierCells *[cachedCellCount]numberedCells
-	// longCells has the last cells that exceeded maxCachedCellBytes. No reservation covers a reader, and each key has one.
-	longCells numberedCells
+	// lastCells is the last result of earlier. One above maxCachedCellBytes is only kept here, since no reservation covers a reader.
+	lastCells numberedCells
 }
 
 const cachedCellCount, maxCachedCellBytes = 1024, 512
@@ -52,15 +52,14 @@ func (r *KeyReader) SplitCode(code uint32) (_ aggregate.GroupKey, digit uint32) 
 	if cached.number == earlier && cached.cells != nil {
 		return cached.cells, digit
 	}
-	if r.longCells.number == earlier && r.longCells.cells != nil {
-		return r.longCells.cells, digit
+	last := &r.lastCells
+	if last.number != earlier || last.cells == nil {
+		last.number, last.cells = earlier, r.earlier.AppendKey(last.cells[:0], earlier)
 	}
-	cached.number, cached.cells = earlier, r.earlier.AppendKey(cached.cells[:0], earlier)
-	if len(cached.cells) > maxCachedCellBytes {
-		r.longCells, *cached = *cached, numberedCells{}
-		return r.longCells.cells, digit
+	if len(last.cells) <= maxCachedCellBytes {
+		cached.number, cached.cells = earlier, append(cached.cells[:0], last.cells...)
 	}
-	return cached.cells, digit
+	return last.cells, digit
 }
 
 // AppendKey appends the cells of a code. A nil reader appends none.

@@ -20,8 +20,9 @@ import (
 // Arrays indexed by group number have between these many elements, by the number
 // of selected rows, before a hash table is the cheaper way to number groups.
 const (
-	minDenseGroups = 1 << 12
-	maxDenseGroups = 1 << 17
+	minDenseGroups   = 1 << 12
+	maxDenseGroups   = 1 << 17
+	maxDenseElements = 8 * maxDenseGroups
 	// Clearing and listing denseGroupsPerRow elements costs about as much as hashing one row, and decoding its key out of order.
 	denseGroupsPerRow = 12
 )
@@ -52,8 +53,14 @@ type Key struct {
 
 // NewNumbering returns the numbering of the groups of rows by groupBy. maxGroupCount limits the size of its hash tables.
 func NewNumbering(rows *rowfilter.Selection, groupBy []plan.GroupKey, maxGroupCount int) (*Numbering, error) {
+	return NewNumberingForArrays(rows, groupBy, maxGroupCount, 1)
+}
+
+// NewNumberingForArrays is NewNumbering for a caller with arrayCount arrays that are indexed by group number.
+// Those are only longer than the selection if they have at most maxDenseElements together.
+func NewNumberingForArrays(rows *rowfilter.Selection, groupBy []plan.GroupKey, maxGroupCount, arrayCount int) (*Numbering, error) {
 	g := &Numbering{GroupLimit: 1, maxGroupCount: maxGroupCount}
-	denseLimit := max(min(max(denseGroupsPerRow*rows.RowCount, minDenseGroups), maxDenseGroups), min(rows.RowCount, maxGroupCount))
+	denseLimit := max(min(max(denseGroupsPerRow*rows.RowCount, minDenseGroups), maxDenseGroups, maxDenseElements/max(arrayCount, 1)), min(rows.RowCount, maxGroupCount))
 	for _, definition := range groupBy {
 		column := rows.Segment.GetColumn(definition.Column.ID)
 		key := Key{Column: column, Radix: column.GetNullCode() + 1}

@@ -42,11 +42,14 @@ func (k *Groups) encodeGroups(ctx context.Context, part *keyedPart, partial *agg
 		e.hashes = part.hashedKeys[0].hashes
 	}
 	growth := columnGrowth{reservation: k.entries.Memory}
-	for chunk := range slices.Chunk(groups, groupsPerYield) {
+	for start := 0; start < len(groups); {
+		chunk := groups[start:min(start+groupsPerYield, len(groups))]
 		partial.Grouping.WarmCache(chunk, partial.GetRowCounts())
-		if e.addGroups(chunk); chunk[0] == groups[0] {
-			e.growColumns(len(chunk), len(groups))
+		addedCount := e.addGroups(chunk)
+		if start == 0 {
+			e.growColumns(addedCount, len(groups))
 		}
+		start += addedCount
 		if err := cmp.Or(cpu.Yield(ctx), growth.reserveColumns(ctx, e.columns)); err != nil {
 			return nil, err
 		}
@@ -75,7 +78,10 @@ func countColumnBytes(columns []keyed.Entries) (byteCount int) {
 	return byteCount
 }
 
-func (e *entryEncoder) addGroups(groups []uint32) {
+// addGroups adds the first addedCount of groups. It stops after maxUnreservedBytes, since the caller reserves the columns afterwards.
+func (e *entryEncoder) addGroups(groups []uint32) (addedCount int) {
+	const maxUnreservedBytes = 1 << 20
+	addedBytes := 0
 	hashesLastKey := slices.Contains(e.table.HashKeys, len(e.table.GroupBy)-1)
 	for _, group := range groups {
 		e.key = e.reader.AppendKey(e.key[:0], group)
@@ -85,8 +91,14 @@ func (e *entryEncoder) addGroups(groups []uint32) {
 			e.column, e.earlier = &e.columns[e.slice.FindColumn(e.table.HashGroup(e.key))], earlier
 		}
 		e.partial.ReadStates(group, e.states)
+		previousBytes := len(e.column.Buffer)
 		e.column.Add(e.key, e.table.Aggregates, e.states)
+		addedCount, addedBytes = addedCount+1, addedBytes+len(e.column.Buffer)-previousBytes
+		if addedBytes >= maxUnreservedBytes {
+			break
+		}
 	}
+	return addedCount
 }
 
 // growColumns predicts the size of all groups from that of the first ones, which spares the copies of
