@@ -61,6 +61,16 @@ func (s *Store) fitsDayFile(byteCount int64, space vfs.Space) bool {
 	return storedBytes+byteCount <= (storedBytes+space.FreeBytes)/100*maxBuildFillPercent && checkScratchReserve(space, byteCount) == nil
 }
 
+// maybeLogMissingSpaceLocked explains once why the copy stays among the pending compactions. A running build may still free the space.
+func (r *replica) maybeLogMissingSpaceLocked(buildBytes int64, space vfs.Space) {
+	if r.hasLoggedMissingSpace || r.store.dayReservedBytes.Load() > 0 {
+		return
+	}
+	r.hasLoggedMissingSpace = true
+	r.store.config.Logger.Warn("a day file waits for disk space; queries read the segments",
+		"extent", r.extent, "build_bytes", buildBytes, "free_bytes", space.FreeBytes)
+}
+
 // maybeEvictDayFiles removes derived files, oldest extent first, until the others and incomingBytes are within maxDayFileFillPercent.
 func (s *Store) maybeEvictDayFiles(incomingBytes int64) {
 	storedBytes := s.storedBytes.Load()

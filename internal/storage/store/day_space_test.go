@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"bytes"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -51,6 +53,19 @@ func TestBuildsAreAdmittedByTheSumOfTheirPeaks(t *testing.T) {
 			advanceTime(time.Minute)
 			f.requireRewritten()
 		}
+	})
+}
+
+func TestBuildThatWaitsForDiskSpaceIsLoggedOnce(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		var warnings bytes.Buffer
+		disk := newDayFixture(t, withoutDayFile).fs.Clone()
+		disk.SetCapacity(2 * disk.GetUsedBytes())
+		f := openDayFixture(t, disk, func(config *store.Config) { config.Logger = slog.New(slog.NewTextHandler(&warnings, nil)) })
+		f.sealAndSettle()
+		advanceTime(10 * time.Minute)
+		require.False(t, f.hasDayFile())
+		require.Equal(t, 1, strings.Count(warnings.String(), "a day file waits for disk space"))
 	})
 }
 

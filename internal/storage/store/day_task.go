@@ -74,7 +74,11 @@ func (r *replica) startDayTaskLocked(now time.Time, space vfs.Space) (isBlocked 
 	if needsBuild {
 		reservedBytes = max(r.estimateBuildBytesLocked(size.byteCount)-finishedBytes, 0)
 	}
-	if isDelayed || now.Before(r.dayRetryTime) || !s.hasIdleSlot(dayTask) || s.dayMemory.hasWaiter.Load() || needsBuild && !s.fitsDayFile(reservedBytes, space) {
+	if isDelayed || now.Before(r.dayRetryTime) || !s.hasIdleSlot(dayTask) || s.dayMemory.hasWaiter.Load() {
+		return true
+	}
+	if needsBuild && !s.fitsDayFile(reservedBytes, space) {
+		r.maybeLogMissingSpaceLocked(reservedBytes, space)
 		return true
 	}
 	work := &dayJob{

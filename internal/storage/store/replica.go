@@ -69,6 +69,8 @@ type replica struct {
 	dayRetryTime time.Time
 	// minDayBuildBytes is the disk space that a build must be admitted with, after one has found the disk full.
 	minDayBuildBytes int64
+	// hasLoggedMissingSpace is set by maybeLogMissingSpaceLocked.
+	hasLoggedMissingSpace bool
 	// isDayFileSettled means that a dayTask has nothing to do.
 	isDayFileSettled bool
 	// retryTime delays background tasks after one has failed.
