@@ -35,6 +35,9 @@ const (
 
 var errTooManyFailures = fmt.Errorf("stopped, because more than %d objects have failed; check the prefix and the options", maxFailedObjects)
 
+// errTooManyTransientFailures ends a poll, but not a follower.
+var errTooManyTransientFailures = fmt.Errorf("more than %d objects have failed, some of them for an outage of the store, of $TMPDIR or of workers", maxFailedObjects)
+
 // Config describes one prefix and its table.
 type Config struct {
 	Cluster *client.Client
@@ -74,6 +77,8 @@ type failure struct {
 	lacksMappedField bool
 	// isCopy is set if another load has the records of the object, which no option of the command can have caused.
 	isCopy bool
+	// isTransient is set if neither the object nor an option has caused the failure.
+	isTransient bool
 	// isListed is set if the current full listing has the object.
 	isListed bool
 }
@@ -155,11 +160,14 @@ func (p *Poller) pollWithHeartbeat(ctx context.Context, isFull bool, heartbeat *
 	return heartbeat.ReportPoll(ctx)
 }
 
-// fetchTable returns the zero value for a missing table, which an access log creates.
+// fetchTable returns the zero value for a missing table, which an access log creates. One that has disappeared is an error, since it may return.
 func (p *Poller) fetchTable(ctx context.Context) (*client.Table, error) {
 	table, err := p.Cluster.GetTable(ctx, p.Table)
-	if client.GetErrorCode(err) == "not_found" {
+	if client.GetErrorCode(err) == "not_found" && (p.index == nil || p.index.tableID == 0) {
 		return new(client.Table), nil
+	}
+	if err == nil {
+		p.Loader.MarkTableSeen()
 	}
 	return table, err
 }
@@ -293,19 +301,29 @@ func (p *Poller) recordFailure(key keyHash, version loader.ObjectVersion, err er
 	p.failureByKey[key] = &failure{
 		version: version, message: err.Error(), retryTime: time.Now().Add(delay), retryDelay: delay, isListed: true,
 		lacksMappedField: logformat.IsAbsentFieldError(err), isCopy: errors.Is(err, loader.ErrCopiedObject),
+		isTransient: loader.IsTransferError(err) && !objectstore.IsRefusedRequest(err),
 	}
-	if !p.failureByKey[key].isCopy && p.countFailuresExceptCopies() > maxFailedObjects {
+	if p.failureByKey[key].isCopy {
+		return nil
+	}
+	switch failureCount, transientCount := p.countFailuresExceptCopies(); {
+	case failureCount-transientCount > maxFailedObjects:
 		return errTooManyFailures
+	case failureCount > maxFailedObjects:
+		return errTooManyTransientFailures
 	}
 	return nil
 }
 
 // countFailuresExceptCopies requires p.mu.
-func (p *Poller) countFailuresExceptCopies() (failureCount int) {
+func (p *Poller) countFailuresExceptCopies() (failureCount, transientCount int) {
 	for _, failed := range p.failureByKey {
 		if !failed.isCopy {
 			failureCount++
 		}
+		if failed.isTransient {
+			transientCount++
+		}
 	}
-	return failureCount
+	return failureCount, transientCount
 }

@@ -73,7 +73,7 @@ func (f *fileLoad) compareEarlierTimes(ctx context.Context, view inputView) erro
 	}
 	earlier := f.head.cloneWithFixedCutoff()
 	earlier.table.options.HasEarlierTimes = true
-	scan := f.newScan(f.file, view, earlier, scanRange{skipsBadRecords: true, endsAtBadContent: true})
+	scan := f.newScan(f.file, view, earlier, scanRange{startOffset: f.file.released.prefix.length, skipsBadRecords: true, endsAtBadContent: true})
 	err := f.compareSelectedLoads(ctx, view, mayHaveEarlierValues, scan)
 	if conflict, isConflict := errors.AsType[*overlap.ConflictError](err); isConflict {
 		return newRefusal("%w. An earlier release has stored that load without the zone or the fraction of its times. "+

@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/pierrec/lz4/v4"
 	"github.com/ulikunitz/xz"
+	"golang.org/x/sys/unix"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
@@ -126,7 +127,7 @@ func (in *input) openTextAfterPadding(view inputView, offset uint64) (_ io.ReadC
 	encoding := in.getEncoding(view)
 	if encoding == plainEncoding {
 		start := view.start + int64(offset)
-		return plainReader{io.NewSectionReader(in.file, start, max(0, view.size-start))}, view.start, nil
+		return plainReader{io.NewSectionReader(unreleasedReader{in}, start, max(0, view.size-start))}, view.start, nil
 	}
 	var file io.ReaderAt = in.file
 	if view.guarded != nil {
@@ -169,7 +170,21 @@ func (in *input) findContentStart(view inputView) (int64, error) {
 	if !in.isPlainText(view) {
 		return 0, nil
 	}
-	return skipPadding(bufio.NewReaderSize(io.NewSectionReader(in.file, 0, view.size), paddingBufferBytes))
+	holeBytes := in.measureLeadingHole(view)
+	paddingBytes, err := skipPadding(bufio.NewReaderSize(io.NewSectionReader(in.file, holeBytes, view.size-holeBytes), paddingBufferBytes))
+	return holeBytes + paddingBytes, err
+}
+
+// measureLeadingHole returns the number of leading bytes of view that have no disk blocks, or 0 if that is unknown.
+func (in *input) measureLeadingHole(view inputView) int64 {
+	if in.isPipe() || !in.hasBytesAt([]byte{0}, 0) { // A seek would move the offset at which the copy of a pipe is written.
+		return 0
+	}
+	dataOffset, err := in.file.Seek(0, unix.SEEK_DATA)
+	if err != nil {
+		return 0
+	}
+	return min(dataOffset, view.size)
 }
 
 // plainReader reads a file that is not encoded, and so may change while it is read.

@@ -11,7 +11,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/ingest/overlap"
 )
 
@@ -132,7 +134,7 @@ func (f *follower) pollUntilError(ctx context.Context) error {
 		err := f.poll(ctx)
 		switch {
 		case err == nil:
-		case !isRestoreConflict(err) && (f.pollCount == 1 || !isNotFound(err)): // A restore also removes the table.
+		case !isRestoreConflict(err) && !isQueryOutage(err) && (f.pollCount == 1 || !isNotFound(err)): // A restore also removes the table.
 			return err
 		case !hasFailed:
 			f.notify("%s; retrying", err)
@@ -142,6 +144,12 @@ func (f *follower) pollUntilError(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// isQueryOutage reports whether a comparison with stored records has failed because their workers have not answered. The client does not retry that.
+func isQueryOutage(err error) bool {
+	code := errcode.Code(client.GetErrorCode(err))
+	return code == errcode.ShardUnavailable || code == errcode.Timeout
 }
 
 func (f *follower) poll(ctx context.Context) error {

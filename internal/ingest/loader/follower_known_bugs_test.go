@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -74,10 +73,9 @@ func TestFollowerRepeatsAComparisonAfterAnOutage(t *testing.T) {
 	runner.runLines("write access.log 0..100", "follow access.log", "mv access.log access.log.1", "write access.log 200..210", "settle")
 	runner.runLine("append access.log 210..211:at=50") // The time of this line is within the previous file.
 	require.False(t, transport.hasFailed.Load())
-	if err = runner.followers[0].pollUntilError(ctx); errors.Is(err, context.Canceled) {
-		err = nil
-	}
-	knownbug.ExpectFailure(t, "no copy answered", err)
+	require.ErrorIs(t, runner.followers[0].pollUntilError(ctx), context.Canceled)
+	require.True(t, transport.hasFailed.Load())
+	runner.runLines("settle", "rows 0..100 200..211")
 }
 
 // countThreadReadBytes returns the bytes that the calling thread has read. It skips the test if the kernel does not count them.
@@ -109,8 +107,5 @@ func TestHoleOfAFollowedFileIsReadAtMostOnce(t *testing.T) {
 		return countThreadReadBytes(t) - initialBytes
 	}
 	measureHash()
-	if readBytes := measureHash(); readBytes >= holeBytes {
-		err = fmt.Errorf("the second hash read %d bytes, which includes the hole", readBytes)
-	}
-	knownbug.ExpectFailure(t, "includes the hole", err)
+	require.Less(t, measureHash(), int64(holeBytes))
 }

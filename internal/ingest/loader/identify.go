@@ -71,7 +71,11 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	if f.storedRejectsOffset, err = f.findStoredRejectsOffset(ctx, found.load); err != nil {
 		return err
 	}
-	f.source, err = f.newSource(view, found.stored)
+	stored, err := f.maybeSkipReleasedText(ctx, found)
+	if err != nil {
+		return err
+	}
+	f.source, err = f.newSource(view, stored)
 	return err
 }
 
@@ -220,7 +224,8 @@ func (f *fileLoad) findContinuedLoad(ctx context.Context, view inputView, loads 
 	// The copy that a rotation makes may end within a line.
 	view.isFinal = view.isFinal && f.log.start == nil
 	for _, longer := range found.longerLoads {
-		scan := f.newScan(f.file, view, &f.head, scanRange{startOffset: longer.verifiedBytes, skipsBadRecords: true})
+		startOffset := max(longer.verifiedBytes, f.file.released.prefix.length)
+		scan := f.newScan(f.file, view, &f.head, scanRange{startOffset: startOffset, skipsBadRecords: true})
 		if isContained, err := overlap.ContainsRows(ctx, f.config.Cluster, f.table.Table, longer.load, scan); err != nil || isContained {
 			return match{load: longer.load}, err
 		}

@@ -54,6 +54,8 @@ type input struct {
 	// copyDone is nil unless the input is a pipe. It is closed once copyErr is set.
 	copyDone chan struct{}
 	copyErr  error
+	// released is zero except for a followed pipe. It changes only between passes.
+	released releasedText
 }
 
 func (in *input) isPipe() bool { return in.copyDone != nil }

@@ -65,6 +65,8 @@ type Loader struct {
 	// detectWriter is the function of that name, and getTime is time.Now, except in tests.
 	detectWriter func(*os.File) writerState
 	getTime      func() time.Time
+	// pipeTailBytes is defaultPipeTailBytes, except in tests.
+	pipeTailBytes uint64
 	// cutoffMargin is a time.Duration.
 	cutoffMargin atomic.Int64
 	// hasSeenTable is set once the table has existed.
@@ -86,7 +88,7 @@ func New(config Config) *Loader {
 	if config.ChunkBytes == 0 {
 		config.ChunkBytes = defaultChunkBytes
 	}
-	created := &Loader{config: config, detectWriter: detectWriter, getTime: time.Now}
+	created := &Loader{config: config, detectWriter: detectWriter, getTime: time.Now, pipeTailBytes: defaultPipeTailBytes}
 	created.options = created.computeOptionsDigest()
 	created.widenCutoffMargin()
 	return created

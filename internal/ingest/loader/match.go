@@ -40,6 +40,18 @@ type candidate struct {
 	verifiedCount int
 }
 
+func newCandidates(loads []client.Load) ([]*candidate, error) {
+	candidates := make([]*candidate, len(loads))
+	for index, load := range loads {
+		checkpoints, err := decodeDigest(load.Digest, load.Offset)
+		if err != nil {
+			return nil, err
+		}
+		candidates[index] = &candidate{load: load, checkpoints: checkpoints}
+	}
+	return candidates, nil
+}
+
 func (c *candidate) getNextOffset() uint64 { return c.checkpoints[c.verifiedCount].offset }
 
 // matchesNextCheckpoint requires that content has the length getNextOffset.
@@ -56,18 +68,23 @@ func (in *input) matchLoads(view inputView, loads []client.Load, countLines func
 	if err != nil {
 		return match{}, err
 	}
-	defer content.Close()
-	candidates := make([]*candidate, len(loads))
-	for index, load := range loads {
-		checkpoints, err := decodeDigest(load.Digest, load.Offset)
-		if err != nil {
-			return match{}, err
-		}
-		candidates[index] = &candidate{load: load, checkpoints: checkpoints}
+	defer func() { _ = content.Close() }()
+	candidates, err := newCandidates(loads)
+	if err != nil {
+		return match{}, err
 	}
 	best, current, buffer := match{stored: newPrefix()}, newPrefix(), make([]byte, 256<<10)
 	for len(candidates) > 0 {
 		next := slices.MinFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.getNextOffset(), b.getNextOffset()) })
+		if in.isReleased(next.getNextOffset()) && current.length < in.released.prefix.length {
+			tail, released, err := in.openTail(view)
+			if err != nil {
+				return match{}, err
+			}
+			content, current = tail, released // Both readers are plain, and hold no resource.
+			candidates, best = in.released.skipReleasedCheckpoints(candidates, best)
+			continue
+		}
 		if remaining := next.getNextOffset() - current.length; remaining > 0 {
 			length, isAtEnd, err := readAvailable(content, buffer[:min(remaining, uint64(len(buffer)))])
 			if err != nil {

@@ -32,6 +32,17 @@ type ObjectError struct{ error }
 
 func (e ObjectError) Unwrap() error { return e.error }
 
+// transferError is a failure to open or download an object, which says nothing about its content.
+type transferError struct{ error }
+
+func (e transferError) Unwrap() error { return e.error }
+
+// IsTransferError reports whether err is a failure of the store, of $TMPDIR or of the workers that have the records to compare an object with.
+func IsTransferError(err error) bool {
+	_, isTransferError := errors.AsType[transferError](err)
+	return isTransferError || isQueryOutage(err)
+}
+
 // ErrRetractedObject means that the load of the object's version was retracted, and that Config.RereadsRetracted is not set.
 var ErrRetractedObject = errors.New("its load was retracted; --reread-retracted loads it again")
 
@@ -80,6 +91,8 @@ func (o *objectLoad) storeObject(ctx context.Context) error {
 		case errors.Is(err, ErrRetractedObject) || ctx.Err() != nil:
 			return err
 		case isConflict(err) && conflictCount < maxConflictCount: // Another loader has advanced a load of the key, or the table has changed.
+		case errors.Is(err, errTableUnavailable) || isRestoreConflict(err): // Every other object would fail too.
+			return err
 		case !o.prepareRetry(err):
 			if listErr := errors.Join(o.maybeReportExpiredTime(ctx, nil, err), o.listFailure(ctx)); listErr != nil {
 				return errors.Join(err, listErr)
@@ -112,7 +125,7 @@ func (o *objectLoad) storeCurrentVersion(ctx context.Context) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.New("the object was deleted after it was listed")
 	} else if err != nil {
-		return err
+		return transferError{err}
 	}
 	defer content.Close()
 	o.version = version
@@ -133,7 +146,7 @@ func (o *objectLoad) storeCurrentVersion(ctx context.Context) error {
 	}
 	view, err := o.downloadContent(content)
 	if err != nil {
-		return err
+		return transferError{err}
 	}
 	return o.storeContent(ctx, view)
 }

@@ -84,7 +84,7 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 			// The cause is not wrapped, because a canceled context means a clean stop.
 			return fmt.Errorf("%s: stopped after reading %d bytes, of which only the first %d are known to be stored: %s",
 				file.name, view.size, load.stored.Offset, err.Error())
-		case isRestoreConflict(err) || (l.hasSeenTable.Load() && isNotFound(err)): // A restore also removes the table.
+		case isRestoreConflict(err) || isQueryOutage(err) || (l.hasSeenTable.Load() && isNotFound(err)): // A restore also removes the table.
 			if !hasFailed {
 				l.notify("%s: %s; retrying", file.name, err)
 			}
@@ -150,6 +150,9 @@ func (f *fileLoad) pollPipe(ctx, storeContext context.Context, view inputView) e
 		err = errors.Join(err, f.clearPlaceholder(storeContext))
 	}
 	if err != nil || view.isLastPass() {
+		return err
+	}
+	if err := f.maybeReleaseText(view); err != nil {
 		return err
 	}
 	return f.renewLease(storeContext)

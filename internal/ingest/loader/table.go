@@ -87,6 +87,9 @@ func (l *Loader) getRejectsTable(ctx context.Context) (*schema.Table, error) {
 	return remotetable.ConvertTable(table)
 }
 
+// MarkTableSeen records that the table has existed, so that the Loader does not create it again.
+func (l *Loader) MarkTableSeen() { l.hasSeenTable.Store(true) }
+
 // fetchTable returns the definition of a table. It creates a missing one if newColumns is not nil.
 func (l *Loader) fetchTable(ctx context.Context, name string, newColumns []schema.Column) (*client.Table, error) {
 	table, err := l.config.Cluster.GetTable(ctx, name)

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"slices"
 	"strings"
@@ -63,6 +64,14 @@ func (in *input) hashTextFrom(view inputView, offset, maxLength uint64) (_ textP
 	if view.start, err = in.findContentStart(view); err != nil {
 		return newTextPrefix(nil), err
 	}
+	if offset == 0 && in.isReleased(maxLength) && maxLength >= in.released.prefix.length {
+		tail, released, err := in.openTail(view)
+		if err != nil {
+			return newTextPrefix(nil), err
+		}
+		hashed, err := extendHash(released.hash, released.length, tail, maxLength)
+		return hashed, errors.Join(err, tail.Close())
+	}
 	content, err := in.openText(view, offset)
 	if err != nil {
 		return newTextPrefix(nil), err
@@ -72,9 +81,13 @@ func (in *input) hashTextFrom(view inputView, offset, maxLength uint64) (_ textP
 }
 
 func hashContent(content io.Reader, maxLength uint64) (textPrefix, error) {
-	hash := sha256.New()
-	length, err := io.Copy(hash, io.LimitReader(content, int64(min(maxLength, 1<<62))))
-	return textPrefix{Length: uint64(length), Hash: formatHash(hash.Sum(nil))}, err
+	return extendHash(sha256.New(), 0, content, maxLength)
+}
+
+// extendHash appends content to the hashedBytes that state covers, up to a total of maxLength.
+func extendHash(state hash.Hash, hashedBytes uint64, content io.Reader, maxLength uint64) (textPrefix, error) {
+	length, err := io.Copy(state, io.LimitReader(content, int64(min(maxLength-hashedBytes, 1<<62))))
+	return textPrefix{Length: hashedBytes + uint64(length), Hash: formatHash(state.Sum(nil))}, err
 }
 
 // beginsWith reports whether the text of view is known to begin with expected, which must not be zero.

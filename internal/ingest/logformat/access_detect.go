@@ -39,7 +39,7 @@ func findFirstRecord(head []byte, newline byte) (record []byte, offset int) {
 	}
 }
 
-// layoutVoteCount is the number of records that decide the layout of a log whose bad records are quarantined.
+// layoutVoteCount is the number of records that decide the layout of a log whose bad records are quarantined, or whose first record has mayHaveUserWithDash.
 const layoutVoteCount = 32
 
 // layoutVotes counts the records with one layout, or the ambiguous ones. record is the first of them.
@@ -80,6 +80,16 @@ func (p *Parser) voteOnLayout(head []byte) (winner layoutVotes) {
 		return ambiguous
 	}
 	return winner
+}
+
+// mayHaveUserWithDash reports whether record begins with an address and two "-", and still is ambiguous. Any client can cause that with its user name.
+func mayHaveUserWithDash(record []byte) bool {
+	_, afterFirst := cutList(string(getMessage(record)))
+	if !strings.HasPrefix(afterFirst, "- - ") {
+		return false
+	}
+	_, err := detectLayout(record)
+	return errors.Is(err, errAmbiguousOrigin)
 }
 
 // IsProvisional reports whether further records could change the layout, so that a grown input needs a new Parser.
@@ -133,11 +143,21 @@ func newDetectedLayout(format string) (*accessLayout, error) {
 		switch field := &layout.fields[index]; field.name {
 		case "host":
 			field.grammar = wordGrammar
+			field.isPossible = isDetectedHost
 		case "remote_addr":
 			field.grammar = listGrammar
 		}
 	}
 	return layout, nil
+}
+
+// isDetectedHost accepts a trailing comma, which a client can send, unless it follows an address, as in a list of clients.
+func isDetectedHost(value []byte) bool {
+	if isList(value) {
+		return true
+	}
+	_, addressErr := netip.ParseAddr(strings.TrimSuffix(string(value), ","))
+	return addressErr != nil
 }
 
 // chooseFormat decides whether origin, the text before the time, is `client - user ` or `host client - user `.

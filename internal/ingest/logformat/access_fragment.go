@@ -50,7 +50,7 @@ func (s *accessLogSplitter) hasRecordAfterPadding(record []byte) bool {
 }
 
 // hasFieldsInUser reports whether the user name has the "-" of an absent value among several words. That is allowed after the
-// "-" of the ident, which shows where the name begins. In a detected layout, a further "-" would make that ambiguous.
+// "-" of the ident, which shows where the name begins. In a detected layout, a further "-" may make that ambiguous.
 func (s *accessLogSplitter) hasFieldsInUser() bool {
 	if s.userIndex < 0 || s.cells[s.userIndex].kind == nullCell || s.fields[s.userIndex].isQuoted {
 		return false
@@ -61,10 +61,21 @@ func (s *accessLogSplitter) hasFieldsInUser() bool {
 		previous := &s.fields[s.userIndex-1]
 		followsIdent := bytes.HasSuffix(previous.suffix, []byte(" - ")) || (previous.name == identField && s.cells[s.userIndex-1].kind == nullCell)
 		if followsIdent || !bytes.HasSuffix(previous.suffix, []byte(" ")) {
-			return s.isDetected && startsWithDash
+			return s.isDetected && startsWithDash && s.mayHaveShiftedFields()
 		}
 	}
 	return startsWithDash || bytes.HasSuffix(user, []byte(" -")) || bytes.Contains(user, []byte(" - "))
+}
+
+// mayHaveShiftedFields reports whether a user name that begins with "- " may be the server's text: the client could be a host,
+// or the name could end with the fields of a second record. That counts if it has a colon, or if a field of the first would be stored.
+func (s *accessLogSplitter) mayHaveShiftedFields() bool {
+	client, user := s.cells[s.userIndex-1], s.cells[s.userIndex].text
+	if client.kind == nullCell || virtualHostPattern.Match(client.text) {
+		return true
+	}
+	hasSecondIdent := bytes.Contains(user[len("- "):], []byte(" - "))
+	return hasSecondIdent && (bytes.IndexByte(user, ':') >= 0 || slices.Contains(s.isStored[:s.userIndex+1], true))
 }
 
 // hasServerTextInUser applies rule 3. It is false if only fields after the user name are stored, since those are all of the second record.

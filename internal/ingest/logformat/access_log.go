@@ -97,7 +97,7 @@ func (p *Parser) chooseLayout(head []byte) (*accessLayout, error) {
 		return p.options.layout, nil
 	}
 	record, offset := findFirstRecord(head, p.newline)
-	if p.options.Quarantine {
+	if p.options.Quarantine || mayHaveUserWithDash(record) {
 		if winner := p.voteOnLayout(head); winner.count > 0 {
 			record, offset = winner.record, winner.offset
 		}
@@ -261,6 +261,10 @@ func (s *accessLogSyntax) newHeaderRule() headerRule {
 	if startsWithClientText && !s.startsWithHeader {
 		// A client could imitate a header, whose removal would move the other fields.
 		return skipNoHeader
+	}
+	if len(s.layout.prefix) == 0 && first.name == "host" && !s.isBody && !s.startsWithHeader {
+		// A client can send a host that begins like a priority. A host has no space, so it cannot imitate a whole header.
+		return func(_ []byte, opened envelope) (bool, error) { return opened.kind != incompleteHeader, nil }
 	}
 	if len(s.layout.prefix) == 0 && !isTime && (isKnown || first.isClientText) {
 		return skipAnyHeader

@@ -246,7 +246,7 @@ func isHost(value []byte) bool {
 	switch {
 	case len(value) > 0 && value[0] == '~':
 		return true
-	case !isList(value) || bytes.IndexByte(value, '/') >= 0:
+	case string(value) == ":" || bytes.IndexByte(value, '/') >= 0:
 		return false
 	case !hasColon || countDigits(port) == len(port):
 		return true

@@ -22,13 +22,49 @@ func checkRowCount(input string, format Format, table *schema.Table, options Opt
 
 func TestUserNameThatBeginsWithADashIsAccepted(t *testing.T) {
 	require.NoError(t, checkRowCount(formatRecords("192.0.2.1 - -", "192.0.2.1 - alice x"), Combined, requestsTable, Options{}, 2))
-	knownbug.ExpectFailure(t, "line 2: record", checkRowCount(formatRecords("192.0.2.1 - -", "192.0.2.1 - - x"), Combined, requestsTable, Options{}, 2))
+	for _, origins := range [][]string{
+		{"192.0.2.1 - -", "192.0.2.1 - - x"},
+		{"192.0.2.1 - -", "192.0.2.1 - - x - y"},
+		{"a.example ::1 - -", "a.example ::1 - - x"},
+		{"192.0.2.1 - - x", "192.0.2.1 - -", "192.0.2.1 - -"},
+	} {
+		require.NoError(t, checkRowCount(formatRecords(origins...), Combined, requestsTable, Options{}, len(origins)), origins)
+	}
+	require.ErrorContains(t, checkRowCount(formatRecords("192.0.2.1 - -", "a.example - - -"), Combined, requestsTable, Options{}, 2), "includes other fields")
+	cutTime := formatRecords("192.0.2.1 - -", "192.0.2.1 - - [01/Mar/2024:10192.0.2.2 - -")
+	require.ErrorContains(t, checkRowCount(cutTime, Combined, requestsTable, Options{}, 2), "includes other fields")
+	require.ErrorIs(t, checkRowCount(formatRecords("192.0.2.1 - - -", "192.0.2.1 - - -"), Combined, requestsTable, Options{}, 2), errAmbiguousOrigin)
 }
 
 func TestHostWithATrailingCommaIsAccepted(t *testing.T) {
 	options := parseQuery(t, declareFormat(`$host $remote_addr [$time_local] "$request" $status $body_bytes_sent "$http_referer" "$http_user_agent"`))
 	require.NoError(t, checkRowCount(formatRecords("shop.example 192.0.2.1"), Combined, requestsTable, options, 1))
-	knownbug.ExpectFailure(t, "line 1: record", checkRowCount(formatRecords("shop.example, 192.0.2.1"), Combined, requestsTable, options, 1))
+	require.NoError(t, checkRowCount(formatRecords("shop.example, 192.0.2.1"), Combined, requestsTable, options, 1))
+}
+
+// parseFileRecords parses the lines of a file, whose first line may decide how the others are read.
+func parseFileRecords(origins ...string) error {
+	text := []byte(formatRecords(origins...))
+	parser, err := NewParser(Combined, requestsTable, Options{}, text)
+	if err != nil {
+		return err
+	}
+	_, err = parser.ParseChunk(text, 1)
+	return err
+}
+
+func TestUnusualHostIsAcceptedAfterTheFirstLine(t *testing.T) {
+	require.NoError(t, parseFileRecords("a.example ::1 - -", "<1>a ::1 - -", "a.example, ::1 - -"))
+}
+
+func TestRequestThatEqualsAFragmentOrAListIsAccepted(t *testing.T) {
+	knownbug.ExpectFailure(t, "includes other fields", parseFileRecords("a.example ::1 - -", "a.example ::1 - - b.example 192.0.2.1 - -"))
+	knownbug.ExpectFailure(t, "expected $host", parseFileRecords("a.example ::1 - -", "192.0.2.2, 192.0.2.1 - -"))
+}
+
+func TestUnusualHostIsAcceptedInTheFirstLine(t *testing.T) {
+	knownbug.ExpectFailure(t, "line 1", parseFileRecords("<1>a ::1 - -", "a.example ::1 - -", "a.example ::1 - -"))
+	knownbug.ExpectFailure(t, "line 2", parseFileRecords("a.example, ::1 - -", "a.example ::1 - -", "a.example ::1 - -"))
 }
 
 func TestConsecutiveJSONObjectsOnOneLineAreInferred(t *testing.T) {

@@ -29,7 +29,18 @@ type idleTimer struct {
 
 func startIdleTimer(ctx context.Context) *idleTimer {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &idleTimer{ctx: ctx, cancel: cancel, timer: time.AfterFunc(idleTimeout, func() { cancel(errIdle) })}
+	timer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
+	return &idleTimer{ctx: context.WithValue(ctx, idleTimerKey{}, timer), cancel: cancel, timer: timer}
+}
+
+// idleTimerKey is the context key of idleTimer.timer.
+type idleTimerKey struct{}
+
+// resetIdleTimer records progress of the call with ctx, if that has an idleTimer.
+func resetIdleTimer(ctx context.Context) {
+	if timer, hasTimer := ctx.Value(idleTimerKey{}).(*time.Timer); hasTimer {
+		timer.Reset(idleTimeout)
+	}
 }
 
 func (t *idleTimer) close() {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // emptyPageTransport answers a listing with emptyPageCount truncated pages without keys, one a second, and then with one object.
@@ -35,7 +34,7 @@ func (e *emptyPageTransport) RoundTrip(request *http.Request) (*http.Response, e
 func TestEmptyPagesOfAListingCountAsProgress(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		listBucket := func(emptyPageCount int) error {
-			client, err := minio.New("127.0.0.1", &minio.Options{Region: "us-east-1", Transport: &emptyPageTransport{emptyPageCount}})
+			client, err := minio.New("127.0.0.1", &minio.Options{Region: "us-east-1", Transport: &serverRecorder{transport: &emptyPageTransport{emptyPageCount}}})
 			require.NoError(t, err)
 			for _, err := range (&Prefix{client: client, bucket: "logs", server: new(serverRecorder)}).ListObjects(t.Context(), "") {
 				return err
@@ -43,6 +42,6 @@ func TestEmptyPagesOfAListingCountAsProgress(t *testing.T) {
 			return errors.New("the listing has no object")
 		}
 		require.NoError(t, listBucket(3))
-		knownbug.ExpectFailure(t, errIdle.Error(), listBucket(2*int(idleTimeout/time.Second)))
+		require.NoError(t, listBucket(2*int(idleTimeout/time.Second)))
 	})
 }

@@ -1,0 +1,127 @@
+package loader
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+const (
+	testPipeTailBytes  = 512 << 10
+	testPipeChunkBytes = 128 << 10
+	testPipeLineBytes  = 8 << 10
+)
+
+// releasingPipe is a followed pipe with a short tail and long lines, whose polls the test makes.
+type releasingPipe struct {
+	*scriptRunner
+	load      fileLoad
+	lineCount int
+	text      strings.Builder
+}
+
+func startReleasingPipe(t *testing.T, nodes *testCluster) *releasingPipe {
+	pipe := &releasingPipe{scriptRunner: &scriptRunner{fixture: newFixture(t, nodes)}}
+	pipe.runLine("sql CREATE TABLE TABLE_NAME (customer text, response_bytes bigint)")
+	temporary, err := os.Create(filepath.Join(t.TempDir(), "pipe"))
+	require.NoError(t, err)
+	pipe.load = pipe.newLoader(Config{ChunkBytes: testPipeChunkBytes}).newFileLoad(&input{name: standardInputName, file: temporary, copyDone: make(chan struct{})})
+	t.Cleanup(pipe.load.file.close)
+	pipe.load.isFollowed, pipe.load.pipeTailBytes = true, testPipeTailBytes
+	return pipe
+}
+
+func (p *releasingPipe) storeText(text string) error {
+	ctx := p.t.Context()
+	p.text.WriteString(text)
+	_, err := p.load.file.file.WriteString(text)
+	require.NoError(p.t, err)
+	view, err := p.load.getPipeView(ctx)
+	require.NoError(p.t, err)
+	require.NoError(p.t, p.load.maybeRewindPipe(ctx, false))
+	return p.load.pollPipe(ctx, ctx, view)
+}
+
+// storeLinesUntil appends the lines before endNumber, and polls once.
+func (p *releasingPipe) storeLinesUntil(endNumber int) {
+	var text strings.Builder
+	for ; p.lineCount < endNumber; p.lineCount++ {
+		if p.lineCount == 0 {
+			text.WriteString("customer,response_bytes\n")
+		}
+		fmt.Fprintf(&text, "%s,%d\n", strings.Repeat("a", testPipeLineBytes), p.lineCount)
+	}
+	require.NoError(p.t, p.storeText(text.String()))
+}
+
+func TestFollowedPipeReleasesCommittedTextAndContinuesItsLoad(t *testing.T) {
+	t.Parallel()
+	pipe := startReleasingPipe(t, startCluster(t))
+	pipe.storeLinesUntil(400)
+	pipe.runLine("sql ALTER TABLE TABLE_NAME ADD COLUMN status bigint") // The conflict makes the pipe find its load again.
+	pipe.storeLinesUntil(600)
+	pipe.runLine("rows 0..600")
+
+	file := pipe.load.file
+	view, info, err := file.getView()
+	require.NoError(t, err)
+	if runtime.GOOS == "linux" {
+		require.Less(t, 512*info.Sys().(*syscall.Stat_t).Blocks, int64(headBytes+testPipeTailBytes+3*testPipeChunkBytes))
+	}
+	whole, err := file.hashText(view, math.MaxUint64)
+	require.NoError(t, err)
+	require.Equal(t, newTextPrefix([]byte(pipe.text.String())), whole)
+	content, err := file.openText(view, 0)
+	require.NoError(t, err)
+	text, err := io.ReadAll(content)
+	require.ErrorIs(t, err, errReleasedText)
+	require.Len(t, text, headBytes)
+
+	pipe.runLine("sql ALTER TABLE TABLE_NAME ADD COLUMN region text")
+	require.ErrorContains(t, pipe.storeText("a,bad\n"), "line 602")
+	pipe.runLine("rows 0..600 " + client.LoadIncomplete)
+}
+
+func TestRestoreBeyondTheTailOfAPipeIsAGap(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each restore starts a cluster")
+	}
+	t.Parallel()
+	for name, test := range map[string]struct {
+		backupLineCount int
+		hasGap          bool
+	}{"before the pipe": {0, true}, "within the head": {10, true}, "within the hole": {300, true}, "within the tail": {450, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pipe := startReleasingPipe(t, startCluster(t))
+			if test.backupLineCount > 0 {
+				pipe.storeLinesUntil(test.backupLineCount)
+			}
+			pipe.runLine("backup")
+			pipe.storeLinesUntil(500)
+			firstTailNumber := pipe.load.file.released.prefix.lineCount - 1
+			require.Greater(t, firstTailNumber, 300)
+			pipe.runLine("restore")
+			pipe.storeLinesUntil(550)
+			pipe.runLine("sql ALTER TABLE TABLE_NAME ADD COLUMN status bigint")
+			pipe.storeLinesUntil(560)
+			close(pipe.load.file.copyDone)
+			require.NoError(t, pipe.storeText(""))
+			if test.hasGap {
+				pipe.runLine(fmt.Sprintf("rows 0..%d %d..560 gap", test.backupLineCount, firstTailNumber))
+			} else {
+				pipe.runLine("rows 0..560")
+			}
+		})
+	}
+}
