@@ -20,6 +20,8 @@ const leaseRenewalInterval = client.LeaseTimeout / 3
 type pipeLease struct {
 	// placeholder is a load without records, which has the lease until the pipe's own load does. Its ID is empty if there is none.
 	placeholder client.Load
+	// clearedIDs are the earlier placeholders, which a restore can bring back.
+	clearedIDs []string
 	// loadID is the pipe's own load if that has the lease.
 	loadID    string
 	renewedAt time.Time
@@ -85,8 +87,23 @@ func (f *fileLoad) clearPlaceholder(ctx context.Context) error {
 	if _, err := f.config.Cluster.WriteBatch(ctx, request); err != nil && !isConflict(err) {
 		return err
 	}
+	f.lease.clearedIDs = append(f.lease.clearedIDs, f.lease.placeholder.ID)
 	f.lease.placeholder = client.Load{}
 	return nil
+}
+
+// maybeAdoptRestoredPlaceholder makes the next successful pass clear a placeholder again whose clearing a restore has lost.
+func (f *fileLoad) maybeAdoptRestoredPlaceholder(ctx context.Context) error {
+	if f.lease.placeholder.ID != "" || len(f.lease.clearedIDs) == 0 {
+		return nil
+	}
+	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.formatOpenPipeTag()})
+	for _, load := range loads {
+		if slices.Contains(f.lease.clearedIDs, load.ID) {
+			f.lease.placeholder = load
+		}
+	}
+	return err
 }
 
 // closeRefusedPipe follows the gap of a refused pipe. That lists the unstored lines, so its load need not be listed for them too.

@@ -104,9 +104,7 @@ func TestRestoreBeyondTheTailOfAPipeIsAGap(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			pipe := startReleasingPipe(t, startCluster(t))
-			if test.backupLineCount > 0 {
-				pipe.storeLinesUntil(test.backupLineCount)
-			}
+			pipe.storeLinesUntil(test.backupLineCount) // Without a line, the backup has the pipe's placeholder.
 			pipe.runLine("backup")
 			pipe.storeLinesUntil(500)
 			firstTailNumber := pipe.load.file.released.prefix.lineCount - 1

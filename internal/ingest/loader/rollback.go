@@ -228,6 +228,9 @@ func (f *fileLoad) maybeRewindPipe(ctx context.Context, isLast bool) error {
 	if isLost {
 		f.source = nil
 	}
+	if err == nil {
+		err = f.maybeAdoptRestoredPlaceholder(ctx)
+	}
 	if isLast && (isRestoreConflict(err) || isNotFound(err)) {
 		f.source, f.stored = nil, client.Load{} // No byte is known to be in the backup.
 		return err
