@@ -207,3 +207,36 @@ func TestGroupingThatSegmentsAnswerIsNotRefusedWithADayFile(t *testing.T) {
 	config.IgnoresSegmentCost = true // Only the refusals of narrower slices then lead to the segments.
 	extent.startWorker(t, config).checkQuery(t, text)
 }
+
+func TestManySpansDoNotMultiplyTheBytesOfAKeyedExchange(t *testing.T) {
+	const batchCount, batchRows, maxRatio = 4000, 4, 1.5
+	var batches []*batch.Batch
+	for index := range int64(batchCount * batchRows) {
+		if index%batchRows == 0 {
+			batches = append(batches, batch.New(&schema.Table{Columns: segmenttest.Columns}))
+		}
+		appendLogRow(batches[len(batches)-1], newRequestRow(index, 0, index, 0, 0))
+	}
+	stored := &sealedExtent{segments: []*segment.Segment{segmenttest.Build(t, batches, segment.Options{})}}
+	measureSentBytes := func(retracted []snapshot.Span) uint64 {
+		var extents []*snapshot.Extent
+		for worker := range 2 {
+			extents = append(extents, &snapshot.Extent{
+				ID: snapshot.ExtentID(worker + 1), Replicas: []snapshot.WorkerID{snapshot.WorkerID(worker)}, MaxTime: extentDuration,
+				BatchCount: batchCount, RecordCount: batchCount / 2 * batchRows, Retracted: retracted,
+			})
+		}
+		cluster, config := new(testCluster), Config{Store: dayStore{1: stored, 2: stored}, Memory: memory.NewBudget(16 << 20)}
+		cluster.startWorkers(t, rand.New(rand.NewPCG(1, 0)), config, len(extents), extents)
+		reply, err := cluster.runQuery(t, bindQuery(t, "SELECT count(DISTINCT url) FROM t"), "")
+		require.NoError(t, err)
+		require.Equal(t, value.NewInt(batchCount/2*batchRows), reply.Rows[0][0])
+		return reply.Total.Bytes
+	}
+	var interleaved []snapshot.Span
+	for start := snapshot.Sequence(0); start < batchCount; start += 2 {
+		interleaved = append(interleaved, snapshot.Span{Start: start, End: start + 1})
+	}
+	adjacentBytes, interleavedBytes := measureSentBytes([]snapshot.Span{{End: batchCount / 2}}), measureSentBytes(interleaved)
+	require.LessOrEqual(t, float64(interleavedBytes), maxRatio*float64(adjacentBytes))
+}

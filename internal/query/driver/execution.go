@@ -35,18 +35,24 @@ type dataset struct {
 	// taskCount is at least 1, and largestTask is the most records on one preferred replica.
 	taskCount   int
 	largestTask uint64
+	// maxSpanCount is the most spans on one preferred replica. Each request to a task lists its spans.
+	maxSpanCount int
 }
 
 func newDataset(parts []collective.Part) dataset {
 	data := dataset{parts: parts, largestTask: 1}
-	// recordCounts is indexed by worker.
+	// recordCounts and spanCounts are indexed by worker.
 	var recordCounts []uint64
+	var spanCounts []int
 	for _, part := range parts {
 		worker := int(part.Replicas[0])
 		if worker >= len(recordCounts) {
 			recordCounts = append(recordCounts, make([]uint64, worker+1-len(recordCounts))...)
+			spanCounts = append(spanCounts, make([]int, worker+1-len(spanCounts))...)
 		}
 		recordCounts[worker] += part.RecordCount
+		spanCounts[worker] += len(part.Spans)
+		data.maxSpanCount = max(data.maxSpanCount, spanCounts[worker])
 	}
 	for _, recordCount := range recordCounts {
 		data.recordCount += recordCount

@@ -40,7 +40,11 @@ func (c *keyedCluster) RunRound(ctx context.Context, request keyed.Request, node
 	const maxColumnBytes, maxColumnCount = 512 << 10, 128
 	columnBytes := min(maxColumnBytes, max(c.getNodeBytes(ctx), maxColumnBytes)/maxColumnCount*2)
 	encoded := operation.EncodeKeyed(&c.scope, &request)
-	if minCount := int(min(nodeBytes/columnBytes, maxColumnCount, getRequestBudgetBytes(ctx)/float64(len(encoded)))); minCount > 1 {
+	// Each column repeats the spans of a task, which interleaved retractions make many. One takes as long as spanCostBytes of entries.
+	const spanBytes, spanCostBytes = 6, 32
+	columnBytes = max(columnBytes, float64(spanCostBytes*c.whole.maxSpanCount))
+	requestBytes := len(encoded) + spanBytes*c.whole.maxSpanCount
+	if minCount := int(min(nodeBytes/columnBytes, maxColumnCount, getRequestBudgetBytes(ctx)/float64(requestBytes))); minCount > 1 {
 		chosen.columnCount, chosen.verifierCount = max(chosen.columnCount, minCount), max(chosen.verifierCount, 1)
 	}
 	if chosen.columnCount == 0 || !fitsExchange(ctx, len(encoded)) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/defects"
@@ -127,8 +126,47 @@ func (t *dayTask) release() {
 type dayScan[S any] struct {
 	source      S
 	recordCount uint64
+
+	// mu guards the rest. release is nil once the source is closed, or if it has not started.
+	mu         sync.Mutex
+	release    func()
+	roundCount int
 	// isAbandoned sends all further rounds to the segments.
-	isAbandoned atomic.Bool
+	isAbandoned bool
+}
+
+// maybeStartRound returns false if the scan is abandoned. Otherwise source is valid until finishRound.
+func (s *dayScan[S]) maybeStartRound() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.isAbandoned {
+		s.roundCount++
+	}
+	return !s.isAbandoned
+}
+
+// finishRound closes an abandoned source after its last round, so that the segments get its memory.
+func (s *dayScan[S]) finishRound(hasFailed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.roundCount--
+	s.isAbandoned = s.isAbandoned || hasFailed
+	if s.isAbandoned && s.roundCount == 0 {
+		s.closeLocked()
+	}
+}
+
+func (s *dayScan[S]) closeSource() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closeLocked()
+}
+
+func (s *dayScan[S]) closeLocked() {
+	if release := s.release; release != nil {
+		s.release = nil
+		release()
+	}
 }
 
 // dayRound describes a round on day files. The session keeps the result of start, so that the rounds of a search share it.
@@ -158,26 +196,25 @@ func (r dayRound[S]) maybeRun(
 	shared, unpin, err := collective.Load(ctx, session, "days"+newCacheKey(s.kind, s.encodedScope, ranges), func() (*dayScan[S], func(), error) {
 		started := new(dayScan[S])
 		if started.source, started.recordCount, failure = r.start(&task.Task, task.scope); failure != nil {
-			started.isAbandoned.Store(true)
+			started.isAbandoned = true
 			return started, nil, ctx.Err()
 		}
 		isTaskKept = true
-		return started, func() { started.source.Close(); task.release() }, nil
+		started.release = func() { started.source.Close(); task.release() }
+		return started, started.closeSource, nil
 	})
 	defer unpin()
-	if err != nil || failure == nil && shared.isAbandoned.Load() {
+	if err != nil || failure == nil && !shared.maybeStartRound() {
 		return nil, 0, false
 	}
 	if failure == nil {
+		defer func() { shared.finishRound(failure != nil && ctx.Err() == nil) }()
 		report, failure = r.runReport(shared)
 	}
 	if ctx.Err() != nil {
 		return nil, 0, false
 	}
 	s.executor.observeDayRound(failure)
-	if failure != nil {
-		shared.isAbandoned.Store(true)
-	}
 	return report, shared.recordCount, failure == nil
 }
 

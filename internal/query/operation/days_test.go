@@ -28,3 +28,19 @@ func TestOnlyAFallbackWithoutAKnownCauseIsADefect(t *testing.T) {
 		assert.Equal(t, test.expectedCount, defects.GetCount()-initialCount, "failure: %v", test.failure)
 	}
 }
+
+func TestAbandonedDayScanIsReleasedOnceAfterItsLastRound(t *testing.T) {
+	releaseCount := 0
+	shared := &dayScan[int]{release: func() { releaseCount++ }}
+	assert.True(t, shared.maybeStartRound())
+	shared.finishRound(false)
+	assert.True(t, shared.maybeStartRound())
+	assert.True(t, shared.maybeStartRound())
+	shared.finishRound(true)
+	assert.False(t, shared.maybeStartRound())
+	assert.Zero(t, releaseCount)
+	shared.finishRound(false)
+	assert.Equal(t, 1, releaseCount)
+	shared.closeSource()
+	assert.Equal(t, 1, releaseCount)
+}

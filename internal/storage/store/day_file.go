@@ -83,7 +83,12 @@ func (s *Store) AcquireDayFiles(ctx context.Context, ranges []snapshot.BatchRang
 	s.lastQueryTime.Store(time.Now().UnixNano())
 	firstIndexes := map[snapshot.ExtentIdentity]int{}
 	var coldIndexes []int
+	// An extent with many retractions has thousands of consecutive ranges.
+	continuesExtent := func(index int) bool { return index > 0 && ranges[index].GetIdentity() == ranges[index-1].GetIdentity() }
 	for index, batches := range ranges {
+		if continuesExtent(index) {
+			continue
+		}
 		if _, isKnown := firstIndexes[batches.GetIdentity()]; isKnown {
 			continue
 		}
@@ -103,7 +108,11 @@ func (s *Store) AcquireDayFiles(ctx context.Context, ranges []snapshot.BatchRang
 	}
 	_ = openConcurrently(ctx, coldIndexes, load) // load never fails.
 	for index, batches := range ranges {
-		files[index] = files[firstIndexes[batches.GetIdentity()]]
+		if continuesExtent(index) {
+			files[index] = files[index-1]
+		} else {
+			files[index] = files[firstIndexes[batches.GetIdentity()]]
+		}
 	}
 	return files, func() {
 		for _, shared := range retained {
