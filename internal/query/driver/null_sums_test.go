@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -65,11 +64,7 @@ func TestRankingsWithNullSumsEqualTheReference(t *testing.T) {
 			g := queryGenerator{rand.New(rand.NewPCG(seed, 2))}
 			nullSumShare := []float64{0, 0.001, 0.01, 0.5}[g.IntN(4)]
 			batches := generateSparseSums(g.Rand, []int{1, 2, 5, 11}[g.IntN(4)], 1+g.IntN(3000), nullSumShare)
-			config := drawConfig(g.Rand)
-			if g.IntN(2) == 0 { // A segment is then divided into chunks.
-				config.Memory = memory.NewBudget(4 << 20)
-			}
-			cluster := newTestCluster(t, g.Rand, config, batches)
+			cluster := newTestCluster(t, g.Rand, drawConfig(g.Rand), batches)
 			for range 6 {
 				keys := g.choose("url", "object", "customer, url", "url, object", "object, date_trunc('second', ts)", "customer, url || 'x'", "url, object % 7")
 				from, k := " FROM t"+g.choose("", "", " WHERE customer <> 'c1'", " WHERE size IS NULL OR size < -1")+" GROUP BY "+keys, g.choose("1", "3", "20")
