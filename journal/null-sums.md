@@ -42,12 +42,21 @@ Percent of the raw size, and rounds, for 1,000,000 records with exponent 1 and `
 Logs with a long tail have many NULL sums, and end on the first pages. The bytes follow the pairs of a task and a key without a value if NULL sums are rare, so thin workers and many NULLs still exceed 1%.
 In the last row, the pages that fit the memory ran out, and the keyed exchange followed.
 
+On 8 worker processes with 1,200,000 records, 300,000 URLs and 5% NULLs, all workers together, as the mean of 10 runs on a shared machine:
+
+| Ranking by a sum | Bytes before | After | CPU ms before | After |
+|---|--:|--:|--:|--:|
+| Two keys | 15,970,218 | 9,936 | 873 | 161 |
+| Top URL of each customer | 12,606,155 | 34,886 | 517 | 82 |
+| One key | 20,970 | 12,999 | 52 | 50 |
+| The same three without NULLs | 10,025, 15,417, 9,908 | 9,852, 17,185, 10,027 | 124, 36, 26 | 132, 35, 28 |
+
 ## Conditions
 
 | Step | Keeps the answer if | Checked by |
 |---|---|---|
 | A page | It has every key of its range that lacks a value in its records. A merged range ends at the first end. | Keys with one value on one task, or none, against the reference: `TestRankingsWithNullSumsEqualTheReference` |
-| Refuting a candidate | The full keys are equal. | The same test with hashes of 4 and 10 bits |
+| Refuting a candidate | The full keys are equal. | The same test with hashes that lack 30 or 36 of their bits |
 | Accepting a candidate | The sets of tasks together have every part, and the driver's hash of a key is that of the scans. | The same test. A task fails the query if the hash of one of its own candidates does not find it. |
 | Ranking the other keys with `NULLS LAST` | All NULL sums are known, or k of them. Otherwise the earlier search runs. | The same test with small rounds, and the check of plans |
 | A shuffle without NULL sums, if fewer than k sums are positive | The first k keys were counted exactly. | The same test with a filter for NULLs and negative values |

@@ -54,3 +54,9 @@ After a change of the planner, run some ten thousand.
 
 It does not cover retention, purges, row conditions, expressions that fail, arrays as results, or the choices inside a scan or a search, and it does not check that a query has read a day file.
 A purge that [swapped the sides of a join](bugs/purge-swapped-the-sides-of-a-join.md) was found by a model tester meanwhile.
+
+## A wrong answer of the reference
+
+`-seed 7 -first-plan-query 2127` fails, and shardstat's rows are the right ones. A view ranks `PARTITION BY version`, a numeric, and an `EXISTS` tests `version::text` on its first two rows per partition.
+Both engines list the same rows for the view, none of which passes the test, yet PostgreSQL's `EXISTS` is true. That is the result of applying the test before the window, which separates 2 from 2.00. Its plan was not examined.
+The generator does not yet avoid this form, which arose once in 3,000 queries.

@@ -63,3 +63,27 @@ A mode for each of 10,000 groups of 20 records sends 2,074 KB (32.4%): 139 to co
 | The verification is compressed for integers too | 1,536 | 24.0% |
 
 Neither was kept. 1% is 6.4 bytes per group for all workers together, which is less than one 8-byte key, and counting the groups alone takes 2.2%. `TestManySmallGroupsSendUnderOnePercent` expects the failure.
+
+## Second attempt: compression
+
+Deflating lists from 256 bytes on had halved the [search for NULL sums](../null-sums.md). To bound what it could gain here, each request and reply was deflated at level 9 on the simulated network.
+
+| Query | KB | Deflated, KB | 1%, KB |
+|---|--:|--:|--:|
+| Flat top-k | 171 | 171 | 64 |
+| Flat top-k on four times the records | 265 | 265 | 256 |
+| Small table | 36 | 35 | 2.6 |
+| Many small groups | 2,074 | 570 | 64 |
+| 99 percentiles | 152 | 74 | 64 |
+| 99 percentiles on four times the records | 167 | 84 | 256 |
+
+Only the percentiles came close, so four changes of their reports were built:
+
+| Attempt | KB | Share |
+|---|--:|--:|
+| Front-coded text samples | 131 | 2.1% |
+| Deflated reports | 100 | 1.6% |
+| Both | 92 | 1.4% |
+| Both, and a sample divisor of 16 | 96 | 1.5% |
+
+None was kept, since none reaches 1% and each costs every percentile some CPU time. The bytes of the percentiles and of the flat top-k grow far more slowly than the table, so both exceed 1% only on tables of up to some tens of MB here.

@@ -39,12 +39,15 @@ type Traffic struct {
 	CollectionBytes uint64 `cbor:"4,keyasint,omitempty"`
 	// SilentCount counts the workers that did not answer.
 	SilentCount int `cbor:"5,keyasint,omitempty"`
+	// MaxNodeBytes is the most that one of the workers has sent plus received.
+	MaxNodeBytes uint64 `cbor:"6,keyasint,omitempty"`
 	// TimedOutWorkers lists those of them that this node has asked itself, and that have used all of the timeout.
 	TimedOutWorkers []snapshot.WorkerID `cbor:"-"`
 }
 
 func (t *Traffic) add(other *Traffic) {
 	t.UnreportedBytes += other.UnreportedBytes
+	t.MaxNodeBytes = max(t.MaxNodeBytes, other.MaxNodeBytes)
 	t.SilentCount += other.SilentCount
 	t.TimedOutWorkers = append(t.TimedOutWorkers, other.TimedOutWorkers...)
 	t.CollectionBytes += other.CollectionBytes
@@ -136,10 +139,11 @@ func (l *Ledger) serveTraffic(ctx context.Context, request *TrafficRequest) (*Tr
 	if uptime := time.Since(l.startTime); uptime < request.QueryAge {
 		return nil, fmt.Errorf("worker %s has an uptime of %s, less than QueryAge %s", l.self.Name, uptime, request.QueryAge)
 	}
+	linkBytes := record.countLinkBytes()
 	record.mu.Lock()
 	defer record.mu.Unlock()
 	calledBytes := record.meter.GetTotalBytes()
-	traffic := &Traffic{UnreportedBytes: record.countUnreportedBytesLocked(calledBytes)}
+	traffic := &Traffic{UnreportedBytes: record.countUnreportedBytesLocked(calledBytes), MaxNodeBytes: linkBytes}
 	for _, entry := range record.served {
 		traffic.Served = append(traffic.Served, callerBytes{Caller: entry.caller, Bytes: entry.meter.GetTotalBytes()})
 	}

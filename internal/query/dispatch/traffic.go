@@ -82,7 +82,8 @@ func (q *query) getCollectionTimeout() time.Duration {
 	return minCollectionTimeout + q.detector.GetRoundTripAllowance()
 }
 
-// countWorkerBytes returns the bytes between the workers of a query whose calls have ended. It asks them unless the replies had every count.
+// countWorkerBytes returns the bytes between the workers of a query whose calls have ended. It asks them unless the replies had every count,
+// and then also completes q.stats.MaxNodeBytes.
 func (q *query) countWorkerBytes(ctx context.Context) uint64 {
 	reportedBytes, hasLostReports := q.traffic.reportedBytes.Load(), q.traffic.hasLostReports.Load()
 	if !hasLostReports && len(q.traffic.unreportedWorkers) == 0 {
@@ -102,6 +103,7 @@ func (q *query) countWorkerBytes(ctx context.Context) uint64 {
 		q.checkZones(ctx)
 		traffic = q.collectTraffic(ctx, q.getCollectionTimeout()+retryCollectionTimeout, nil)
 	}
+	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, traffic.MaxNodeBytes)
 	byteCount := reportedBytes + traffic.UnreportedBytes
 	if hasLostReports {
 		byteCount = max(byteCount, traffic.CountBytes())

@@ -85,6 +85,8 @@ func TestNetworkBytesIncludeAnAbandonedPlan(t *testing.T) {
 		answer := c.requireReportedBytes(&traffic, client.QueryRequest{SQL: "SELECT owner, sum(bytes) FROM hits LEFT JOIN owners USING (id) GROUP BY 1"})
 		require.Len(t, answer.Rows, 3)
 		require.Positive(t, traffic.failedPlanCount.Load())
+		// Nearly all bytes cross the only link between the two workers.
+		require.InEpsilon(t, answer.Stats.NetworkBytes, answer.Stats.MaxNodeBytes, 0.05)
 	})
 }
 
