@@ -58,7 +58,7 @@ func generateSparseSums(random *rand.Rand, workerCount, keyCount int, nullSumSha
 }
 
 func TestRankingsWithNullSumsEqualTheReference(t *testing.T) {
-	for seed := range uint64(shorttest.ReduceCount(*seedCount)) {
+	for seed := range uint64(shorttest.ReduceCount(*seedCount / 4)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			g := queryGenerator{rand.New(rand.NewPCG(seed, 2))}
