@@ -84,6 +84,9 @@ func chooseClusterID(self report, others []report) uint64 {
 	return self.Identity.ClusterID
 }
 
+// canCommit reports whether the member leads, or can forward a barrier to a leader.
+func (r report) canCommit() bool { return r.Role == Leader || r.Role == Follower && r.HasCommitted }
+
 // planRecovery chooses the log that self must hold before it takes part in Raft,
 // given the reports that others have made since its start, and the proof of an earlier attempt.
 func planRecovery(members membership, self report, others []report, proof restartProof) (copyPlan, error) {
@@ -108,6 +111,8 @@ func planRecovery(members membership, self report, others []report, proof restar
 	}
 	// Recover may still start a generation from the log of a member that it has fenced, so this one must not resume.
 	fencedIndex := slices.IndexFunc(holders, func(r report) bool { return r.NewestGeneration > r.Identity.Generation })
+	// The freshest log may be that of a recovering member, such as self, which cannot commit. The copy must still reach minimumLast.
+	barrierSources := slices.DeleteFunc(slices.Clone(holders), func(r report) bool { return r.Name == self.Name || !r.canCommit() })
 	switch lostCount := len(reports) - len(holders); {
 	case lostCount >= members.getQuorumSize():
 		return copyPlan{}, fmt.Errorf("%d of %d members have lost their state, so committed data may be missing; "+
@@ -117,7 +122,8 @@ func planRecovery(members membership, self report, others []report, proof restar
 	case proof.identity.isEqual(freshest.Identity) && freshest.Last.compare(proof.minimumLast) >= 0:
 		plan.term = max(plan.term, proof.term)
 		return plan, nil
-	case freshest.Role == Leader || freshest.Role == Follower && freshest.HasCommitted:
+	case len(barrierSources) > 0:
+		plan.source = members.findPeer(slices.MaxFunc(barrierSources, compareReports).Name)
 		plan.needsBarrier = true
 		return plan, nil
 	case fencedIndex >= 0:
