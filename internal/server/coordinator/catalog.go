@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/server/auth"
 )
@@ -41,6 +42,9 @@ type queriedTable struct {
 	includesRestorable bool
 	// minColumnCount first columns include those of the row condition, which may be newer than the snapshot.
 	minColumnCount int
+	// replicas is the manifest of view, with the last result of fetchReplicas.
+	replicas      *dispatch.SharedManifest
+	fetchReplicas func(context.Context) (*snapshot.Manifest, error)
 }
 
 // open takes a snapshot, or finds the one with the given ID unless that is 0, and resolves firstName unless that is empty.
@@ -128,6 +132,7 @@ func (c *snapshotCatalog) getTable(id schema.TableID) *queriedTable {
 // addTable is the only way for a table to reach a statement's plans. It releases view after an error.
 func (c *snapshotCatalog) addTable(ctx context.Context, view *service.View, grant *auth.TableGrant) (_ *sql.Table, err error) {
 	table := &queriedTable{view: view}
+	table.fetchReplicas = func(ctx context.Context) (*snapshot.Manifest, error) { return c.refreshManifest(ctx, table) }
 	if table.RowCondition, err = applyGrant(ctx, grant, view.Table.Schema); err != nil {
 		view.Release()
 		return nil, err
@@ -143,6 +148,21 @@ func (c *snapshotCatalog) addTable(ctx context.Context, view *service.View, gran
 	return &table.Table, nil
 }
 
+func (c *snapshotCatalog) refreshManifest(ctx context.Context, table *queriedTable) (*snapshot.Manifest, error) {
+	view, err := c.service.AcquireView(ctx, table.Schema.Name, c.snapshot.ID)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	if view.Table.Schema.ID != table.Schema.ID {
+		return nil, errcode.New(errcode.NotFound, "table %q was dropped", table.Schema.Name)
+	}
+	if table.includesRestorable {
+		return view.IncludeRestorable().Manifest, nil
+	}
+	return view.Manifest, nil
+}
+
 // listUsedGrants returns the grants of the tables and views that the statement has named.
 func (c *snapshotCatalog) listUsedGrants() auth.Restriction {
 	return slices.DeleteFunc(slices.Clone(c.restriction), func(grant auth.TableGrant) bool {
@@ -152,6 +172,7 @@ func (c *snapshotCatalog) listUsedGrants() auth.Restriction {
 
 func (t *queriedTable) setView(view *state.View) {
 	t.view.View, t.Retention, t.Manifest, t.IsPartial = view, getRetention(view), view.Manifest, view.IsPartial()
+	t.replicas = dispatch.NewSharedManifest(view.Manifest, t.fetchReplicas)
 }
 
 // setColumnCount makes the statement see only the first columnCount columns.

@@ -10,7 +10,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
-	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/query/driver"
@@ -115,8 +114,8 @@ func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) (_ [][
 	e.stats.collectFailedPlan(ctx)
 	timeColumn, _ := table.Schema.FindTimeColumn()
 	answer, err := e.coordinator.dispatcher.FindAnswer(attachment.WithList(ctx, query.Attachments), dispatch.Request{
-		Query: query, Manifest: table.view.Manifest, NoCache: e.request.NoCache, Method: e.request.Method, IsProfiled: e.request.IsProfiled,
-		RefreshManifest: func(ctx context.Context) (*snapshot.Manifest, error) { return e.refreshManifest(ctx, table) },
+		Query: query, Manifest: table.replicas.GetLatest(), NoCache: e.request.NoCache, Method: e.request.Method, IsProfiled: e.request.IsProfiled,
+		RefreshManifest: table.replicas.Refresh,
 		User:            string(e.request.User.ID[:]), OnState: e.request.entry.SetState, ResultMemory: e.request.ResultMemory,
 		Generation: e.coordinator.catalog.GetConsensusStatus().Generation, TimeColumn: timeColumn.ID, CachePartition: getCachePartition(e.request.User),
 	})
@@ -135,21 +134,6 @@ func getCachePartition(user auth.User) []byte {
 	}
 	digest := sha256.Sum256(wire.Marshal(user.Restriction))
 	return digest[:]
-}
-
-func (e *selectExecution) refreshManifest(ctx context.Context, table *queriedTable) (*snapshot.Manifest, error) {
-	view, err := e.coordinator.catalog.AcquireView(ctx, table.Schema.Name, e.catalog.snapshot.ID)
-	if err != nil {
-		return nil, err
-	}
-	defer view.Release()
-	if view.Table.Schema.ID != table.Schema.ID {
-		return nil, errcode.New(errcode.NotFound, "table %q was dropped", table.Schema.Name)
-	}
-	if table.includesRestorable {
-		return view.IncludeRestorable().Manifest, nil
-	}
-	return view.Manifest, nil
 }
 
 // bindStatement also computes the parts of statement that no worker runs, within the memory of the result.

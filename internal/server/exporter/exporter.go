@@ -59,6 +59,8 @@ type Export struct {
 	*Binding
 	exporter  *Exporter
 	statement Statement
+	// replicas is nil if the statement reads no table.
+	replicas *dispatch.SharedManifest
 }
 
 // bindReplyTimeout is how long the leader has to report why the statement's timeout expired.
@@ -77,6 +79,7 @@ func (e *Exporter) Bind(ctx context.Context, statement Statement) (*Export, erro
 	if binding.Manifest != nil {
 		bound.statement.Snapshot = strconv.FormatUint(uint64(binding.Manifest.Snapshot), 10)
 		bound.statement.TableName = binding.TableName
+		bound.replicas = dispatch.NewSharedManifest(binding.Manifest, bound.refreshManifest)
 		e.roster.Store(binding.Roster)
 	}
 	return bound, nil
@@ -172,20 +175,42 @@ func (e *Export) estimateRecordBytes() int {
 	return max(max(len(e.Columns), len(columns))*bytesPerCell, pageCopyCount*int(rawBytes/max(recordCount, 1)))
 }
 
+// runQuery repeats a page whose timeout has expired while it waited for replicas that have moved since.
 func (e *Export) runQuery(ctx context.Context, query *plan.Query) (export.Page, error) {
+	page, usedManifest, err := e.runPage(ctx, query)
+	if code := errcode.Get(err); code != errcode.ShardUnavailable && code != errcode.Timeout {
+		return page, err
+	}
+	refreshContext, cancel := context.WithTimeout(ctx, bindReplyTimeout)
+	defer cancel()
+	current, refreshErr := e.replicas.Refresh(refreshContext)
+	if refreshErr == nil && current != usedManifest {
+		page, _, err = e.runPage(ctx, query)
+	}
+	return page, err
+}
+
+// runPage also returns the manifest of the page's last try.
+func (e *Export) runPage(ctx context.Context, query *plan.Query) (export.Page, *snapshot.Manifest, error) {
 	ctx, cancel := context.WithTimeout(ctx, e.statement.Timeout)
 	defer cancel()
 	reservation := e.exporter.memory.NewReservation(memory.Query, "a page of the export")
 	reservation.MarkProducer()
+	usedManifest := e.replicas.GetLatest()
+	refreshManifest := func(ctx context.Context) (*snapshot.Manifest, error) {
+		current, err := e.replicas.Refresh(ctx)
+		usedManifest = cmp.Or(current, usedManifest)
+		return current, err
+	}
 	result, err := e.exporter.getDispatcher().Run(ctx, dispatch.Request{
-		Query: query, Manifest: e.Manifest, Generation: e.Generation, RefreshManifest: e.refreshManifest,
+		Query: query, Manifest: usedManifest, Generation: e.Generation, RefreshManifest: refreshManifest,
 		User: string(e.statement.User.ID[:]), ResultMemory: reservation, IsExportPage: true,
 	})
 	if err != nil {
 		reservation.Release()
-		return export.Page{}, e.statement.User.Restriction.RedactError(err)
+		return export.Page{}, usedManifest, e.statement.User.Restriction.RedactError(err)
 	}
-	return export.Page{Rows: result.Rows, Release: reservation.Release}, nil
+	return export.Page{Rows: result.Rows, Release: reservation.Release}, usedManifest, nil
 }
 
 // refreshManifest returns the snapshot with its current replicas, for a page that has found no copy of an extent.

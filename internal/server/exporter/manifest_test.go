@@ -2,7 +2,6 @@ package exporter
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -23,7 +22,6 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // movingStore has one extent, unless isMoved is set.
@@ -39,12 +37,14 @@ func (s movingStore) Acquire(context.Context, []snapshot.BatchRange) (segment.Le
 	return segment.Lease{Slices: []segment.Slice{s.extent.SliceAll()}, Release: func() {}}, nil
 }
 
-func TestLaterPagesOfAnExportUseTheRefreshedReplicas(t *testing.T) {
+// runWithMovedExtent binds an export while an extent is on w0 and w2. It then moves from w0 to w1, and w2 is cut off.
+// runPage returns the number of times that the page has fetched the replicas.
+func runWithMovedExtent(t *testing.T, timeout time.Duration, run func(t *testing.T, network *simnet.Network, runPage func() (int64, error))) {
 	stored := segmenttest.Build(t, segmenttest.GenerateBatches(rand.New(rand.NewPCG(1, 0)), 1), segment.Options{})
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		network, roster := simnet.New(1), new(snapshot.Roster)
 		defer network.Close()
-		for index, name := range []string{"w0", "w1"} {
+		for index, name := range []string{"w0", "w1", "w2"} {
 			peer, mux := rpc.Peer{Name: name}, new(rpc.Mux)
 			service := driver.NewService(driver.Config{
 				Self: peer, Transport: network.Listen(name, mux), Store: movingStore{extent: stored, isMoved: index == 0}, Cores: cpu.NewScheduler(1),
@@ -57,7 +57,7 @@ func TestLaterPagesOfAnExportUseTheRefreshedReplicas(t *testing.T) {
 		var refreshCount atomic.Int64
 		locate := func(leader.Caller) (rpc.Peer, bool) { return coordinator, true }
 		BindProcedure.Handle(mux, locate, func(_ context.Context, statement *Statement) (*Binding, error) {
-			extent := &snapshot.Extent{ID: 1, BatchCount: 1, RecordCount: 1, Replicas: []snapshot.WorkerID{0}}
+			extent := &snapshot.Extent{ID: 1, BatchCount: 1, RecordCount: 1, Replicas: []snapshot.WorkerID{0, 2}}
 			if statement.NeedsOnlyReplicas {
 				refreshCount.Add(1)
 				extent.Replicas[0] = 1
@@ -67,22 +67,40 @@ func TestLaterPagesOfAnExportUseTheRefreshedReplicas(t *testing.T) {
 		network.Listen(coordinator.Name, mux)
 		transport := network.Listen("exporter", new(rpc.Mux))
 		exporter := New(transport, leader.NewClient(transport, []rpc.Peer{coordinator}), memory.NewBudget(64<<20))
-		bound, err := exporter.Bind(t.Context(), Statement{Timeout: time.Minute})
+		bound, err := exporter.Bind(t.Context(), Statement{Timeout: timeout})
 		require.NoError(t, err)
 		statement, err := sql.Parse("SELECT count(*) FROM t")
 		require.NoError(t, err)
 		query, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{Table: &schema.Table{Name: "t", Columns: segmenttest.Columns}})
 		require.NoError(t, err)
-		runPage := func() (pageRefreshCount int64) {
+		network.Partition([]string{"w2"}, []string{"w0", "w1", "exporter", "c0"})
+		run(t, network, func() (int64, error) {
 			page, err := bound.runQuery(t.Context(), query.Query)
+			if err == nil {
+				page.Release()
+			}
+			return refreshCount.Swap(0), err
+		})
+	})
+}
+
+func TestLaterPagesOfAnExportUseTheRefreshedReplicas(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Minute, 4 * time.Second, time.Second} {
+		runWithMovedExtent(t, timeout, func(t *testing.T, _ *simnet.Network, runPage func() (int64, error)) {
+			refreshCount, err := runPage()
+			require.NoError(t, err, "timeout %s", timeout)
+			require.Positive(t, refreshCount)
+			refreshCount, err = runPage()
 			require.NoError(t, err)
-			page.Release()
-			return refreshCount.Swap(0)
-		}
-		require.Positive(t, runPage())
-		if runPage() > 0 {
-			err = errors.New("the second page has started with the outdated replicas")
-		}
-		knownbug.ExpectFailure(t, "outdated replicas", err)
+			require.Zero(t, refreshCount, "the second page has started with the outdated replicas")
+		})
+	}
+}
+
+func TestPageFailsIfNoCurrentReplicaAnswers(t *testing.T) {
+	runWithMovedExtent(t, 4*time.Second, func(t *testing.T, network *simnet.Network, runPage func() (int64, error)) {
+		network.Partition([]string{"w1"}, []string{"w0", "w2", "exporter", "c0"})
+		_, err := runPage()
+		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "%v", err)
 	})
 }
