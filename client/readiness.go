@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// readinessInterval separates the checks of a coordinator's readiness during a request. It outlasts an election.
+// readinessInterval separates the checks of a node's readiness during a request. It outlasts an election.
 const readinessInterval = 2 * time.Second
 
 func (c *Client) probeServer(ctx context.Context, server, target string, timeout time.Duration) error {
@@ -17,10 +17,10 @@ func (c *Client) probeServer(ctx context.Context, server, target string, timeout
 	return c.roundTrip(ctx, server, &request{method: http.MethodGet, target: target})
 }
 
-// checkReadiness returns an error if server is a coordinator that is not ready while another one is. Such a
-// coordinator, whose disk has failed or which is cut off from the others, holds a request until its timeout.
+// checkReadiness returns an error if server is not ready while another of Config.Servers is. A coordinator whose disk
+// has failed, or any node that is cut off from the leader, holds a request until its timeout.
 func (c *Client) checkReadiness(ctx context.Context, server string, timeout time.Duration) error {
-	if len(c.config.Servers) == 1 || !slices.Contains(c.config.Servers, server) {
+	if slices.Equal(c.config.Servers, []string{server}) {
 		return nil
 	}
 	isWaiting := func() bool {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,30 @@ func TestQueryLeavesACoordinatorThatIsNotReadyOnlyForAReadyOne(t *testing.T) {
 			} else {
 				require.Equal(t, time.Minute, time.Since(start))
 			}
+		})
+	}
+}
+
+func TestBatchLeavesAWorkerThatIsNotReadyOnlyIfTheCoordinatorIs(t *testing.T) {
+	for _, isCoordinatorReady := range []bool{true, false} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			redirectBatch := func(writer http.ResponseWriter, request *http.Request) {
+				switch {
+				case request.Method == http.MethodGet && !isCoordinatorReady:
+					replyLateWhileNotReady(writer, request)
+				case request.Method == http.MethodGet:
+					replyOK(writer, request)
+				case request.Header.Get(HeaderAvoidWorker) == "http://faulty":
+					http.Redirect(writer, request, "http://other", http.StatusTemporaryRedirect)
+				default:
+					http.Redirect(writer, request, "http://faulty", http.StatusTemporaryRedirect)
+				}
+			}
+			handlers := map[string]http.HandlerFunc{"coordinator": redirectBatch, "faulty": replyLateWhileNotReady, "other": replyOK}
+			client, network := newFakeClient(t, handlers, "http://coordinator")
+			_, err := client.WriteBatch(t.Context(), BatchRequest{Table: "requests"})
+			require.NoError(t, err)
+			require.Equal(t, isCoordinatorReady, slices.Contains(network.listHosts(), "other"))
 		})
 	}
 }

@@ -91,7 +91,7 @@ func (c *leaderContact) checkSuccessor(announcement *CoordinatorAnnouncement, pe
 	switch {
 	case announcement.LeaderID == c.leaderID:
 		return nil
-	case c.pendingSince.IsZero() || time.Since(c.pendingSince) < leaderLossTimeout:
+	case !c.hasLostLeaderLocked():
 		return errcode.New(errcode.Conflict, "the worker has another leader, among the coordinators %v", peers)
 	case announcement.IsOutdated:
 		return errcode.New(errcode.SequenceGap, missingEntriesMessage)
@@ -121,4 +121,19 @@ func (c *leaderContact) checkDeparturesLocked(announcement *CoordinatorAnnouncem
 		return errcode.New(errcode.SequenceGap, missingEntriesMessage)
 	}
 	return nil
+}
+
+// CheckLeaderContact fails with errcode.CatalogUnavailable while the worker's heartbeats have been unanswered for leaderLossTimeout.
+func (c *Client) CheckLeaderContact() error {
+	contact := &c.tracker.contact
+	contact.mu.Lock()
+	defer contact.mu.Unlock()
+	if !contact.hasLostLeaderLocked() {
+		return nil
+	}
+	return errcode.New(errcode.CatalogUnavailable, "no leader has answered this worker for %s", time.Since(contact.pendingSince).Round(time.Second))
+}
+
+func (c *leaderContact) hasLostLeaderLocked() bool {
+	return !c.pendingSince.IsZero() && time.Since(c.pendingSince) >= leaderLossTimeout
 }

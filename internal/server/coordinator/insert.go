@@ -3,10 +3,8 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -14,7 +12,6 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
-	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/server/worker"
 )
@@ -60,7 +57,7 @@ func findInsertedTable(ctx context.Context, statement *sql.Insert, environment s
 	return table.Schema, nil
 }
 
-// storeRows binds statement to table, and sends the batch to one worker after another until one stores or refuses it.
+// storeRows binds statement to table, and has a worker store or refuse the batch.
 func (c *Coordinator) storeRows(
 	ctx context.Context, request *Request, statement *sql.Insert, table *schema.Table, environment sql.Environment,
 ) (catalog.BatchID, error) {
@@ -76,35 +73,5 @@ func (c *Coordinator) storeRows(
 		Table: table.Name, Definition: table.ComputeClientDigest().String(),
 		Key: service.GetRequestID(ctx).FormatInsertionKey(), Batch: batch.Encode(records),
 	}
-	// The same worker takes all rows of a table while it is up, so that they share few extents.
-	for attempt := int(table.ID); ; attempt++ {
-		id, err := c.tryInsertion(ctx, insertion, attempt)
-		switch code := errcode.Get(err); {
-		case err == nil:
-			return *id, nil
-		case code == errcode.InvalidInput, code == errcode.TooLarge, code == errcode.Conflict, code == errcode.NotFound, code == errcode.Expired:
-			return catalog.BatchID{}, err
-		case clock.Sleep(ctx, insertionRetryDelay) != nil:
-			return catalog.BatchID{}, errcode.New(errcode.Timeout, "no worker has confirmed the rows in time: %s", err.Error())
-		}
-	}
-}
-
-const (
-	insertionRetryDelay = 50 * time.Millisecond
-	// insertionTimeout is the time after which another worker gets the batch too.
-	insertionTimeout = 5 * time.Second
-)
-
-func (c *Coordinator) tryInsertion(ctx context.Context, insertion *worker.Insertion, attempt int) (*catalog.BatchID, error) {
-	var candidates []snapshot.Worker
-	if roster := c.catalog.GetRoster(); roster != nil {
-		candidates = slices.DeleteFunc(slices.Clone(roster.Workers), func(candidate snapshot.Worker) bool { return candidate.Down })
-	}
-	if len(candidates) == 0 {
-		return nil, errcode.New(errcode.ShardUnavailable, "no worker is up")
-	}
-	ctx, cancel := context.WithTimeout(ctx, insertionTimeout)
-	defer cancel()
-	return worker.InsertProcedure.Call(ctx, c.transport, candidates[attempt%len(candidates)].Peer, insertion)
+	return c.sendInsertion(ctx, table.ID, insertion)
 }

@@ -32,7 +32,7 @@ func NewStartingHandler(config Config, cause error) http.Handler {
 
 // NewWorkerHandler returns the HTTP API of a worker.
 func NewWorkerHandler(config Config, node *worker.Worker) http.Handler {
-	r := newRouter(config, func() error { return nil })
+	r := newRouter(config, node.GetCatalog().CheckLeaderContact)
 	addTableRoutes(r, node.GetCatalog(), node.GetCatalog().FetchTable)
 	r.addEndpoint(batchesPattern, auth.Ingest, func(incoming *request) (any, error) {
 		response, err := writeBatch(incoming, node, config.Logger)
