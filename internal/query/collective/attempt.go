@@ -64,7 +64,11 @@ type outcome struct {
 }
 
 func (g *gathering) startAttempt(ctx context.Context, child *childState, isHedge bool) {
-	next := newAttempt(child.listCalls(len(child.attempts)))
+	g.startAttemptWithCalls(ctx, child, child.listCalls(len(child.attempts)), isHedge)
+}
+
+func (g *gathering) startAttemptWithCalls(ctx context.Context, child *childState, calls []call, isHedge bool) {
+	next := newAttempt(calls)
 	for index := range next.calls {
 		next.calls[index].request.isHedged = isHedge || g.envelope.isHedged
 	}
@@ -199,6 +203,8 @@ func (g *gathering) failAttempt(ctx context.Context, child *childState, failed *
 	} else if failed.calls[0].request.role == roleLeaf {
 		// The repetition is not among child.attempts, so it does not delay abandoning the child.
 		g.startCalls(ctx, child, newAttempt(failed.calls), repeatDelay)
+	} else if child.isLeaf() {
+		g.replaceIfUnresponsive(ctx, child) // The replicas may have failed while the forwarded attempt was running.
 	}
 }
 
@@ -222,8 +228,8 @@ func (g *gathering) finishChild(child *childState) {
 // acceptAttempt takes the results of winner, and of no other attempt at child.
 func (g *gathering) acceptAttempt(child *childState, winner *attempt) {
 	g.finishChild(child)
-	if worker := winner.calls[0].worker; worker != g.self {
-		g.lastWinner, g.hasWinner = worker, true
+	if worker := winner.calls[0].worker; worker != g.self && g.envelope.pieceCount > 0 {
+		g.winners = append(g.winners, worker)
 	}
 	for _, result := range winner.replies {
 		g.partials = append(g.partials, result.partial)

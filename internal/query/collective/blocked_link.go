@@ -1,6 +1,7 @@
 package collective
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -23,20 +24,28 @@ const (
 )
 
 // getLinkCheckDelay returns the time, from the first attempts, of the next call of replaceUnreachedChildren.
-// Until half of the children have finished, the exchange may be delaying all pings, and every child would be replaced.
+// While the first half of the children keep finishing, the exchange may be delaying all pings, so each of them postpones the check.
 func (g *gathering) getLinkCheckDelay() time.Duration {
-	if g.envelope.pieceCount == 0 || g.policy.halfTime == 0 {
+	if g.envelope.pieceCount == 0 || g.doneCount == 0 {
 		return never
 	}
-	return max(time.Duration(g.policy.factor*float64(g.policy.halfTime)), g.linkCheckAge) + linkCheckInterval
+	progressTime := cmp.Or(g.policy.halfTime, g.policy.latestTime)
+	if !g.stats.hasBlockedLink { // Otherwise the finished children have waited too, so their time does not measure the work.
+		progressTime = time.Duration(g.policy.factor * float64(progressTime))
+	}
+	return max(progressTime, g.linkCheckAge) + linkCheckInterval
 }
 
 // replaceUnreachedChildren starts the next attempt of each running child whose latest one waits for an unreached worker.
-// It starts none unless a finished child answers a ping in time, since a busy cluster delays them all.
+// It starts none unless the worker of a finished child, or else the root, answers a ping in time, since a busy cluster delays them all.
 func (g *gathering) replaceUnreachedChildren(ctx context.Context) {
 	g.linkCheckAge = time.Since(g.startTime)
-	control, err := g.directory.getPeer(g.lastWinner)
-	if err != nil || !g.hasWinner {
+	controlWorker := g.envelope.root
+	if len(g.winners) > 0 {
+		controlWorker = g.winners[len(g.winners)-1]
+	}
+	control, err := g.directory.getPeer(controlWorker)
+	if err != nil || controlWorker == g.self {
 		return
 	}
 	checkTime := time.Now()
@@ -46,14 +55,26 @@ func (g *gathering) replaceUnreachedChildren(ctx context.Context) {
 	g.forEachRunning(func(child *childState) {
 		attemptCount := len(child.attempts)
 		if attemptCount >= child.attemptCount {
+			g.maybeForwardLeaf(ctx, child, isControlResponsive)
 			return
 		}
 		pending := child.attempts[attemptCount-1].listPendingWorkers()
 		g.startGoroutine(ctx, func() {
 			if isControlResponsive() && g.isAnyUnreached(ctx, pending, g.startTime) {
-				g.postHedge(ctx, child, attemptCount)
+				g.postReplacement(ctx, child, attemptCount, func() []call { return child.listCalls(attemptCount) })
 			}
 		})
+	})
+}
+
+// postReplacement starts an attempt with the result of listCalls, unless child is done or has more than attemptCount attempts by then.
+func (g *gathering) postReplacement(ctx context.Context, child *childState, attemptCount int, listCalls func() []call) {
+	g.post(ctx, func() {
+		if !child.isDone && len(child.attempts) == attemptCount {
+			g.stats.HedgeCount++
+			g.stats.hasBlockedLink = true
+			g.startAttemptWithCalls(ctx, child, listCalls(), true)
+		}
 	})
 }
 

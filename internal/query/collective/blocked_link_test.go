@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // blockedGridWidth makes worker 10*r+c the relay and the verifier of row r in column c. Row 0 has the heads.
@@ -46,8 +46,11 @@ func TestUnreachableRelaysOfSeveralColumnsAreHedgedWithinTheBudget(t *testing.T)
 func TestVerifiersShareTheFailureOfARelay(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newBlockedCluster(t, [2]int{51, 53}, [2]int{51, 54})
+		startTime := time.Now()
 		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
-			return simnet.Verdict{Drop: message.Method == methodHedge}
+			isToIntermediary := message.From == "w51" && (message.To == "w59" || message.To == "w0")
+			isForwarded := isToIntermediary && message.Method == methodServe && !message.IsReply && time.Since(startTime) > linkCheckInterval
+			return simnet.Verdict{Drop: message.Method == methodHedge || isForwarded}
 		})
 		// The relay waits for two failure timeouts in sequence, one for each copy.
 		require.NoError(t, c.checkExchangeDuration(25*time.Second))
@@ -93,14 +96,14 @@ func TestExchangeAvoidsBlockedLinksBetweenMachines(t *testing.T) {
 func TestExchangeAvoidsARelayThatReachesNoCopyOfATask(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newClusterWithBlockedMachines(t, [2]int{24, 19}, [2]int{24, 2}, [2]int{17, 4}, [2]int{17, 16})
-		knownbug.ExpectFailure(t, "over maxDuration", c.checkExchangeDuration(3*time.Second))
+		require.NoError(t, c.checkExchangeDuration(3*time.Second))
 	})
 }
 
 func TestExchangeAvoidsARelayThatReachesFewLeavesOfItsRow(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newClusterWithBlockedMachines(t, [2]int{4, 5}, [2]int{4, 18}, [2]int{3, 21}, [2]int{3, 20})
-		knownbug.ExpectFailure(t, "over maxDuration", c.checkExchangeDuration(3*time.Second))
+		require.NoError(t, c.checkExchangeDuration(3*time.Second))
 	})
 }
 
@@ -117,5 +120,31 @@ func TestLateChildrenOfAnExchangeStayWithinTheBudgetIfAllPingsAreLate(t *testing
 		})
 		c.runRound("grid")
 		require.LessOrEqual(t, c.scanCount.Load(), int64(440))
+	})
+}
+
+func TestProfiledExchangeForwardsATaskWithSeveralSecondCopies(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		// Extent 107 is on workers 53 and 54, and extent 108 on workers 53 and 55. Worker 51 is a relay of their row.
+		c := newBlockedCluster(t, [2]int{51, 53}, [2]int{51, 54}, [2]int{51, 55})
+		c.health.IsProfiled = true
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			return simnet.Verdict{Drop: message.Method == methodHedge}
+		})
+		require.NoError(t, c.checkExchangeDuration(2*time.Second))
+	})
+}
+
+func TestForwardingDoesNotDelayTheReportOfAnOutage(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newBlockedCluster(t)
+		c.network.Pause("w53")
+		c.network.Pause("w54")
+		startTime := time.Now()
+		_, err := c.runRound("grid")
+		var missing *MissingError
+		require.ErrorAs(t, err, &missing)
+		require.Equal(t, []snapshot.ExtentID{107}, missing.Extents)
+		require.Less(t, time.Since(startTime), 10*time.Second)
 	})
 }

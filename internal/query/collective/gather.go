@@ -40,9 +40,8 @@ type gathering struct {
 	lateCount int
 	// linkCheckAge is the time of the last call of replaceUnreachedChildren, from startTime.
 	linkCheckAge time.Duration
-	// lastWinner, if hasWinner, is the latest other worker whose reply has finished a child.
-	lastWinner snapshot.WorkerID
-	hasWinner  bool
+	// winners lists the other workers whose replies have finished a child, the latest last. It is empty outside an exchange.
+	winners []snapshot.WorkerID
 	// watched is nil until the first pings are due.
 	watched map[snapshot.WorkerID]*watchedWorker
 

@@ -23,6 +23,8 @@ type hedgePolicy struct {
 	pingInterval time.Duration
 	// halfTime and mostTime are when half and seven eighths of the children had finished, or 0.
 	halfTime, mostTime time.Duration
+	// latestTime is when a child last finished.
+	latestTime time.Duration
 }
 
 // newHedgePolicy returns the policy for children with the given role. A subtree
@@ -46,6 +48,7 @@ func newHedgePolicy(childCount int, childRole role, round *envelope) hedgePolicy
 // recordFinish notes that finishedCount children have finished after elapsed.
 func (h *hedgePolicy) recordFinish(finishedCount int, elapsed time.Duration) {
 	elapsed = max(elapsed, 1)
+	h.latestTime = elapsed
 	if h.halfTime == 0 && 2*finishedCount >= h.childCount {
 		h.halfTime = elapsed
 	}

@@ -200,11 +200,11 @@ func (r *reply) encode() []byte {
 	wire.PutList(writer, r.stats.Suspects)
 	wire.PutList(writer, r.stats.FailedWorkers)
 	wire.PutList(writer, r.stats.SilentWorkers)
-	writer.PutBool(r.stats.HasTimedOut)
 	writer.PutUint(uint64(r.stats.SlowestWorker))
 	writer.PutUint(uint64(r.stats.SlowestDuration / time.Microsecond))
 	writer.PutUint(uint64(r.stats.ServiceTime / time.Millisecond))
 	writer.PutBytes(r.partial)
+	writer.PutUint(packFlags(r.stats.HasTimedOut, r.stats.hasBlockedLink))
 	if r.stats.Profile != nil {
 		r.stats.Profile.write(writer)
 	}
@@ -229,13 +229,14 @@ func decodeReply(encoded []byte) (*reply, error) {
 			Suspects:         wire.ReadList[snapshot.WorkerID](reader),
 			FailedWorkers:    wire.ReadList[snapshot.WorkerID](reader),
 			SilentWorkers:    wire.ReadList[snapshot.WorkerID](reader),
-			HasTimedOut:      reader.ReadBool(),
 			SlowestWorker:    snapshot.WorkerID(reader.ReadUint()),
 			SlowestDuration:  time.Duration(reader.ReadUint()) * time.Microsecond,
 			ServiceTime:      time.Duration(reader.ReadUint()) * time.Millisecond,
 		},
 		partial: reader.ReadBytes(),
 	}
+	flags := reader.ReadUint()
+	r.stats.HasTimedOut, r.stats.hasBlockedLink = flags&1 != 0, flags&2 != 0
 	if reader.HasMore() {
 		r.stats.Profile = readProfile(reader)
 	}

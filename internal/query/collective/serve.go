@@ -106,7 +106,9 @@ func (n *Node) serve(ctx context.Context, session *Session, job *cpu.Job, reques
 		}
 	}
 	var result *reply
-	if request.role == roleAggregator {
+	if request.role == roleAggregator && request.pieceCount > 0 {
+		result, err = p.serveForwardedLeaf(ctx, request)
+	} else if request.role == roleAggregator {
 		result, err = p.gatherAndReduce(ctx, p.planTree(request.list.tasks, request.index), operator.Merge)
 	} else if exchanger, ok := operator.(ExchangeOperator); ok {
 		result, err = p.serveExchange(ctx, request, exchanger)

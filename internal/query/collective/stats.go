@@ -33,6 +33,8 @@ type Stats struct {
 	SilentWorkers []snapshot.WorkerID
 	// HasTimedOut states that some child was still running at its deadline.
 	HasTimedOut bool
+	// hasBlockedLink states that a parent of an exchange has replaced a worker that it had never reached.
+	hasBlockedLink bool
 	// SlowestWorker is the leaf whose answer took longest.
 	SlowestWorker   snapshot.WorkerID
 	SlowestDuration time.Duration
@@ -60,6 +62,7 @@ func (s *Stats) Add(other Stats) {
 	s.FailedWorkers = computeUnion(s.FailedWorkers, other.FailedWorkers)
 	s.SilentWorkers = computeUnion(s.SilentWorkers, other.SilentWorkers)
 	s.HasTimedOut = s.HasTimedOut || other.HasTimedOut
+	s.hasBlockedLink = s.hasBlockedLink || other.hasBlockedLink
 	s.ServiceTime, s.WaitTime = max(s.ServiceTime, other.ServiceTime), s.WaitTime+other.WaitTime
 	if other.SlowestDuration > s.SlowestDuration {
 		s.SlowestWorker, s.SlowestDuration = other.SlowestWorker, other.SlowestDuration
