@@ -17,16 +17,17 @@ import (
 const (
 	contactInterval = time.Second
 	contactTimeout  = time.Second
-	// contactSampleSize is the number of workers that a round calls after a failed one.
+	// contactSampleSize is the number of workers that a round calls if its first call fails, or half of the workers are down.
 	contactSampleSize = 8
 	// isolationRoundCount is the number of consecutive rounds that must fail here while they succeed on another coordinator.
 	isolationRoundCount = 3
 )
 
+// countReachedWorkersProcedure makes a coordinator call the given workers, and returns how many have answered.
+var countReachedWorkersProcedure = rpc.Procedure[[]rpc.Peer, int]{Method: 51}
+
 // workerContact is what a coordinator knows of its own connection to the workers.
 type workerContact struct {
-	// hasContact is the result of the last round.
-	hasContact atomic.Bool
 	isIsolated atomic.Bool
 }
 
@@ -38,25 +39,66 @@ func (s *Service) CheckWorkerContact() error {
 	return nil
 }
 
-// monitorWorkerContact also makes an isolated leader resign, because no worker could commit a batch.
+// monitorWorkerContact makes a leader resign in favor of the members that reach at least twice as many workers.
+// Workers that it does not reach commit no batch, and a single worker has no second replica.
 func (s *Service) monitorWorkerContact(ctx context.Context) {
-	failedRoundCount, sampleSize := 0, 1
+	failedRoundCount := 0
 	for round := 0; len(s.config.Consensus.Members) > 1 && clock.Sleep(ctx, contactInterval) == nil; round++ {
-		hasContact := s.callAnyWorker(ctx, round, sampleSize)
-		s.contact.hasContact.Store(hasContact)
-		var successors []rpc.Peer
-		if sampleSize = 1; !hasContact {
-			statuses := s.listMemberStatuses(ctx)
-			successors, sampleSize = s.selectMembers(func(index int) bool { return statuses[index].HasWorkerContact }), contactSampleSize
+		sample, isMostlyUp := sampleWorkers(s.listMemberWorkers(), round)
+		if failedRoundCount == 0 && isMostlyUp && s.countReachedWorkers(ctx, sample[:1]) == 1 {
+			continue
 		}
-		if failedRoundCount++; len(successors) == 0 {
+		ownCount, successors := s.compareWorkerContact(ctx, sample)
+		failedRoundCount++
+		if len(successors) == 0 {
 			failedRoundCount = 0
 		}
-		isIsolated := failedRoundCount >= isolationRoundCount
-		if s.contact.isIsolated.Store(isIsolated); isIsolated {
-			s.node.ResignLeadership(successors)
+		s.contact.isIsolated.Store(failedRoundCount >= isolationRoundCount && ownCount == 0)
+		if failedRoundCount >= isolationRoundCount && s.node.ResignLeadership(successors) {
+			s.logger.Warn("resigning, because another coordinator reaches more workers", "called_workers", len(sample), "reached_workers", ownCount)
 		}
 	}
+}
+
+// sampleWorkers returns up to contactSampleSize of workers, which vary with round. Those that are down only fill it up.
+// isMostlyUp states that over half of workers are up.
+func sampleWorkers(workers []snapshot.Worker, round int) (sample []rpc.Peer, isMostlyUp bool) {
+	var up, down []rpc.Peer
+	for _, worker := range workers {
+		if worker.Down {
+			down = append(down, worker.Peer)
+		} else {
+			up = append(up, worker.Peer)
+		}
+	}
+	for _, peers := range [][]rpc.Peer{up, down} {
+		count := min(len(peers), contactSampleSize-len(sample))
+		for index := range count {
+			sample = append(sample, peers[(round+index*len(peers)/count)%len(peers)])
+		}
+	}
+	return sample, len(up) > len(down)
+}
+
+// compareWorkerContact has every member call the same workers, so that failed workers favor no member.
+// It returns how many have answered this member, and the members that more and at least twice as many have answered.
+func (s *Service) compareWorkerContact(ctx context.Context, workers []rpc.Peer) (ownCount int, successors []rpc.Peer) {
+	ctx, cancel := context.WithTimeout(ctx, contactTimeout+memberStatusTimeout)
+	defer cancel()
+	members := s.node.ListMembers()
+	counts := make([]int, len(members))
+	var calls panics.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			if member.Name == s.config.Consensus.Name {
+				ownCount = s.countReachedWorkers(ctx, workers)
+			} else if count, err := countReachedWorkersProcedure.Call(ctx, s.config.Consensus.Transport, member, &workers); err == nil {
+				counts[index] = *count
+			}
+		})
+	}
+	calls.Wait()
+	return ownCount, s.selectMembers(func(index int) bool { return counts[index] > 0 && counts[index] >= 2*ownCount })
 }
 
 // selectMembers returns the members whose index in the configuration satisfies isSelected.
@@ -69,26 +111,25 @@ func (s *Service) selectMembers(isSelected func(index int) bool) (selected []rpc
 	return selected
 }
 
-// callAnyWorker reports whether one of sampleSize workers, which vary with round, answers. It prefers those that are up.
-func (s *Service) callAnyWorker(ctx context.Context, round, sampleSize int) bool {
-	workers := s.GetRoster().Workers
-	if up := slices.DeleteFunc(slices.Clone(workers), func(worker snapshot.Worker) bool { return worker.Down }); len(up) > 0 {
-		workers = up
-	}
+// countReachedWorkers returns how many of workers answer within contactTimeout.
+func (s *Service) countReachedWorkers(ctx context.Context, workers []rpc.Peer) int {
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
-	var hasAnswer atomic.Bool
+	var answerCount atomic.Int64
 	var calls panics.WaitGroup
-	sampleSize = min(sampleSize, len(workers))
-	for index := range sampleSize {
+	for _, worker := range workers {
 		calls.Go(func() {
-			if s.checkAddress(ctx, workers[(round+index*len(workers)/sampleSize)%len(workers)].Peer) == nil {
-				hasAnswer.Store(true)
+			if s.checkAddress(ctx, worker) == nil {
+				answerCount.Add(1)
 			}
 		})
 	}
 	calls.Wait()
-	return hasAnswer.Load()
+	return int(answerCount.Load())
+}
+
+func (s *Service) serveReachedWorkerCount(ctx context.Context, workers *[]rpc.Peer) (*int, error) {
+	return new(s.countReachedWorkers(ctx, *workers)), nil
 }
 
 // newInboundCheck returns a control step that makes the leader resign if most workers are down

@@ -3,7 +3,9 @@ package service
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,5 +34,51 @@ func TestWorkerThatSendsALargeReplyIsReachable(t *testing.T) {
 	} {
 		service := &Service{config: Config{Consensus: consensus.Config{Transport: transport}}}
 		require.Equal(t, isReachable, service.checkAddress(t.Context(), rpc.Peer{Name: "w0"}) == nil, "%+v", transport)
+	}
+}
+
+// cutOffWorkers blocks the links between coordinator and the workers from firstIndex on.
+func (c *testCluster) cutOffWorkers(coordinator string, firstIndex int) {
+	for index := firstIndex; index < len(c.workers); index++ {
+		c.Network.Partition([]string{coordinator}, []string{fmt.Sprint("w", index)})
+	}
+}
+
+func TestLeaderThatReachesAtMostHalfOfTheWorkersResigns(t *testing.T) {
+	for _, test := range []struct{ reachedCount, workerCount int }{{1, 4}, {1, 2}, {2, 5}, {3, 40}} {
+		t.Run(fmt.Sprintf("%d of %d", test.reachedCount, test.workerCount), func(t *testing.T) {
+			runCluster(t, 1, test.workerCount, func(c *testCluster) {
+				leader := c.findCoordinator(consensus.Leader)
+				c.cutOffWorkers(leader.name, test.reachedCount)
+				time.Sleep(15 * time.Second)
+				successor := c.findCoordinator(consensus.Leader)
+				require.NotEqual(c.t, leader.name, successor.name)
+				c.workers[test.workerCount-1].writeExtent()
+				term := successor.node.GetStatus().Term
+				time.Sleep(30 * time.Second)
+				require.Equal(c.t, term, successor.node.GetStatus().Term)
+			})
+		})
+	}
+}
+
+func TestLeaderStaysUnlessAFollowerReachesTwiceAsManyWorkers(t *testing.T) {
+	for name, block := range map[string]func(*testCluster){
+		"the leader misses one worker": func(c *testCluster) { c.cutOffWorkers(c.findCoordinator(consensus.Leader).name, 3) },
+		"all members reach one worker": func(c *testCluster) {
+			for _, member := range c.Members {
+				c.cutOffWorkers(member.Name, 1)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, 4, func(c *testCluster) {
+				node := c.findCoordinator(consensus.Leader).node
+				term := node.GetStatus().Term
+				block(c)
+				time.Sleep(time.Minute)
+				require.Equal(c.t, term, node.GetStatus().Term)
+			})
+		})
 	}
 }

@@ -125,6 +125,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	catalog.RecordRefusalProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.recordRefusal)
 	listOutdatedWorkersProcedure.Handle(mux, s.LocateLeader, s.listOutdatedWorkers)
 	memberStatusProcedure.Handle(mux, s.getMemberStatus)
+	countReachedWorkersProcedure.Handle(mux, s.serveReachedWorkerCount)
 	listHealthProcedure.Handle(mux, s.listHealth)
 }
 

@@ -25,14 +25,12 @@ type memberStatus struct {
 	OldestRead *catalog.Revision `cbor:"2,keyasint,omitempty"`
 	// ClockSkew is the wall clock minus the catalog time there.
 	ClockSkew *time.Duration `cbor:"20,keyasint,omitempty"`
-	// HasWorkerContact means that a worker has answered its last check.
-	HasWorkerContact bool `cbor:"21,keyasint,omitempty"`
 	// CheckedColumns lists the columns that its running statements check.
 	CheckedColumns []checkedColumn `cbor:"22,keyasint,omitempty"`
 }
 
 func (s *Service) getMemberStatus(context.Context, *struct{}) (*memberStatus, error) {
-	status := &memberStatus{Role: string(s.node.GetStatus().Role), ClockSkew: new(s.GetClockSkew()), HasWorkerContact: s.contact.hasContact.Load()}
+	status := &memberStatus{Role: string(s.node.GetStatus().Role), ClockSkew: new(s.GetClockSkew())}
 	status.CheckedColumns = s.runningChecks.listColumns()
 	// On a member without usable state, OldestRead stays unknown.
 	_ = s.node.View(func(kv.Reader) { status.OldestRead = new(s.leases.getOldest(s.machine.GetRevision())) })

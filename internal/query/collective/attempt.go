@@ -196,14 +196,15 @@ func (g *gathering) failAttempt(ctx context.Context, child *childState, failed *
 	if len(child.attempts) < child.attemptCount {
 		g.startAttempt(ctx, child, false)
 	}
-	if !slices.ContainsFunc(child.attempts, func(other *attempt) bool { return !other.hasFailed }) {
+	switch {
+	case !slices.ContainsFunc(child.attempts, func(other *attempt) bool { return !other.hasFailed }):
 		if g.abandonChild(child); child.scratchErr != nil {
 			g.err = errcode.New(errcode.Overloaded, "%w", child.scratchErr)
 		}
-	} else if failed.calls[0].request.role == roleLeaf {
+	case failed.calls[0].request.role == roleLeaf:
 		// The repetition is not among child.attempts, so it does not delay abandoning the child.
 		g.startCalls(ctx, child, newAttempt(failed.calls), repeatDelay)
-	} else if child.isLeaf() {
+	case child.isLeaf():
 		g.replaceIfUnresponsive(ctx, child) // The replicas may have failed while the forwarded attempt was running.
 	}
 }
