@@ -1,7 +1,6 @@
 package memory
 
 import (
-	"context"
 	"unsafe"
 )
 
@@ -25,14 +24,6 @@ func (a *Allowance) Add(byteCount int64) error {
 	}
 	a.addedBytes += byteCount
 	return nil
-}
-
-// MakeSlice returns a slice of elementCount zero values, once the reservation of ctx has grown by its size.
-func MakeSlice[T any](ctx context.Context, elementCount int) ([]T, error) {
-	if err := NewAllowance(ctx).Add(CountElementBytes[T](elementCount)); err != nil {
-		return nil, err
-	}
-	return make([]T, elementCount), nil
 }
 
 // GrowSlice is slices.Grow that first adds the growth of the capacity to allowance. After an error it returns elements.

@@ -13,10 +13,8 @@ func TestSlicesAreReservedBeforeTheyGrow(t *testing.T) {
 	reservation := NewBudget(testSize).NewReservation(Query, "")
 	ctx, cancel := context.WithCancel(WithReservation(t.Context(), reservation))
 	defer cancel()
-	_, err := MakeSlice[int64](ctx, maxReservationBytes)
-	require.Equal(t, errcode.TooLarge, errcode.Get(err))
-
 	allowance := NewAllowance(ctx)
+	var err error
 	var numbers []int
 	for {
 		if numbers, err = GrowSlice(allowance, numbers, 1); err != nil {

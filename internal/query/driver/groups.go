@@ -185,14 +185,16 @@ type groupList struct {
 	getKeys func() *keyindex.Index
 }
 
-// newGroupList fills in the keys and the mergeable aggregates, with which each row of counted starts.
+// newGroupList fills in the keys and the mergeable aggregates, with which each row of counted starts. counted is not empty.
 func newGroupList(ctx context.Context, query *plan.Query, filter *plan.Predicate, counted [][]value.Value) (*groupList, error) {
 	keyCount, width := len(query.GroupBy), len(query.GroupBy)+len(query.Aggregates)
 	list := &groupList{filter: filter, rows: make([][]value.Value, len(counted)), getKeys: indexRowsLazily(counted, keyCount)}
-	cells, err := memory.MakeSlice[value.Value](ctx, len(counted)*width)
-	if err != nil {
+	// The limit of a merged table bounds rows as wide as those of counted. One count there can stand for a thousand percentiles.
+	addedCount := len(counted) * max(0, width-len(counted[0]))
+	if err := memory.NewAllowance(ctx).Add(memory.CountElementBytes[value.Value](addedCount)); err != nil {
 		return nil, err
 	}
+	cells := make([]value.Value, len(counted)*width)
 	for index, row := range counted {
 		list.rows[index] = cells[index*width:][:width:width]
 		copy(list.rows[index], row[:keyCount])
