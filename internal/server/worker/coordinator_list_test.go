@@ -273,6 +273,7 @@ func TestKilledWorkerRefusesAnOutdatedCopyUntilItsPositionIsDeleted(t *testing.T
 
 func TestKilledWorkerRefusesACopyThatLacksOnlyItsLastSeconds(t *testing.T) {
 	runForkedCluster(t, 1, func(c *forkedCluster) {
+		time.Sleep(2 * time.Second) // The commit and the crash then fall between two writes of the position, and not on one.
 		copied := c.startOutdatedCopy()
 		c.killWorker()
 		var err error
