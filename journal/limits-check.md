@@ -1,3 +1,60 @@
 # The check of memory and cancellation at the limits
 
-`test/limits` generates statements whose sizes reach the documented limits, and compares the reachable heap of real nodes with their reservations.
+## Problem
+
+Each loop had to remember to reserve its memory and to check its context. Model testers found eight statements that took up to five times `--memory`, although an earlier release had fixed the same kind.
+Unit tests with small budgets pass, because a missing reservation refuses nothing.
+
+## Design
+
+`test/limits` composes statements from clauses whose sizes are small or up to their documented limit, and sends them to one coordinator and two workers with `--memory 256MiB`.
+While a statement runs, it forces collections, and subtracts the reservations and the page cache from the reachable heap. It then cancels the statement, and waits until no goroutine computes for it.
+
+| Option | Result |
+|---|---|
+| Nodes in the test's process | Not built. They would share one heap, and one bug would end the test. |
+| The resident size | Not used. It depends on the collector, and names no cause. |
+| **The heap profile of real processes** | It names the allocating functions, so most failures needed no further search. About one statement in 3 s on a busy machine. |
+| A tolerance of 25% of the budget | Many reports of 64 to 80 MiB. Some were garbage from the time of the collection, or a buffer during its growth. |
+| **A tolerance of 38%** | This is what the budget leaves beside the reservations and the cache. An allocation that grows with the statement still exceeds it. |
+
+A warm-up repeats an earlier statement, and first counted as the work of a canceled one. Its CPU time is now left out. Its memory is not, so a report can carry a later seed than its cause.
+The default run only requires the work to end. Longer runs limit its CPU time to 2 s, which depends little on the machine's load.
+
+## On the code before the fixes
+
+The author knew the eight bugs, and so their dimensions, but the generator has none of their statements. Its first version failed for 121 of 1,000 statements with the lower tolerance.
+The second chooses large sizes, series and groupings more often, and failed for 36 of 400 with the higher one.
+
+| Known bug | First version | Second version |
+|---|---|---|
+| Long keys in a search for leaders | found | found |
+| Percentiles of many groups | missed | found |
+| A list of patterns: memory, and work after the cancellation | found | found |
+| The rows of a join on the coordinator | missed | found in `Join.Apply`, for a `FULL JOIN`; the profile does not tell which loop |
+| References to a large expression | found outside a join; missed in `ON` | missed in `ON` |
+| Binary numeric parameters | found | found as work after the cancellation |
+| Open transactions | found | found |
+| The text of numerics | missed | missed: it drew such arrays, but with too few rows or so many that they were refused |
+
+It also found these, before or after the fixes: the leaders on the driver and [their requests](bugs/long-candidate-keys-exceeded-memory.md), [text extremes](bugs/text-extremes-exceeded-memory.md),
+[cached key cells](bugs/cached-key-cells-exceeded-memory.md), [many aggregates](bugs/many-aggregates-exceeded-memory.md), [row memberships](bugs/expanded-columns-exceeded-memory.md),
+2,048 long entries of a keyed exchange between two reservations, a lowercase buffer for each `ILIKE` pattern, and no check of the context in the binding of an array parameter or the planning of a long `OR`.
+The last four have no test of their own.
+
+## Mechanism
+
+`Allowance.Add` reserves and checks the context, and `memory.GrowSlice` allocates through it. A loop that uses them needs nothing else. Buffers whose size is known only afterwards are covered after each bounded step.
+
+Reserving every cell of a list of groups was wrong. It added 375 KiB to a query with 3.5 MiB, whose exchange then got `overloaded` in 3 of 12 runs. Only the cells beyond the width of the merged table are reserved, with 0 failures in 24.
+
+## What remains
+
+These have a fixed bound, but no reservation:
+
+- the arguments and the caches of one expression, up to 96 MiB for each thread;
+- the rows of a merged table of groups, up to 64 MiB and their text extremes, and the encoding of a leaf's table;
+- the text extremes in a verifier of the keyed exchange, which are as large as its reserved input;
+- a decoded plan, at about 160 bytes for each node of its expressions.
+
+The check has no day files, no concurrent statements and only two workers.
