@@ -15,7 +15,7 @@ import (
 
 // The random IDs lie above those of the counter, and below the highest OID of PostgreSQL that fits an int4.
 const (
-	minRandomTableID   = 1_000_000_000
+	minRandomTableID   = schema.MinRandomTableID
 	randomTableIDCount = 1_000_000_000
 )
 

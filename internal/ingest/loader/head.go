@@ -43,6 +43,8 @@ type head struct {
 	firstRecord []byte
 	// firstRow covers the text up to the end of the first record that gives a row. It is zero if there is none yet.
 	firstRow textPrefix
+	// firstRowText is that text. It is nil for a Parquet file, and if the banner fills the head.
+	firstRowText []byte
 	// rowRecord is that record without its terminator. nextRecord is the one after it, or nil if there is none yet.
 	rowRecord, nextRecord []byte
 	// firstTime is the time of the first row in Unix microseconds, or 0 if it has none.
@@ -138,7 +140,8 @@ func (h *head) findFirstRow(text []byte, isFinal bool) (bannerEnd int, hasBadRec
 		}
 		result, err := parser.ParseChunk(record, 1)
 		if err == nil && result.Batch.RowCount > 0 {
-			h.firstRow, h.rowRecord = newTextPrefix(bytes.TrimRight(text[:bannerEnd+len(record)], "\r\n")), slices.Clone(trimRecord(record))
+			h.firstRowText = slices.Clone(bytes.TrimRight(text[:bannerEnd+len(record)], "\r\n"))
+			h.firstRow, h.rowRecord = newTextPrefix(h.firstRowText), slices.Clone(trimRecord(record))
 			if rest := text[bannerEnd+len(record):]; parser.FindRecordEnd(rest, isFinal) > 0 {
 				h.nextRecord = slices.Clone(trimRecord(rest[:parser.FindRecordEnd(rest, isFinal)]))
 			}

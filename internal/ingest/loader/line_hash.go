@@ -13,10 +13,15 @@ type lineHasher struct {
 	buffer []byte
 	// isWithinLine is set if the last hashed byte is no terminator.
 	isWithinLine bool
+	// variants, unless nil, receives the text too.
+	variants *variantHasher
 }
 
 // addText takes the next part of the text, which may begin and end anywhere.
 func (h *lineHasher) addText(text []byte) {
+	if h.variants != nil {
+		h.variants.addText(text)
+	}
 	h.buffer = h.buffer[:0]
 	for line := range bytes.Lines(text) {
 		for part := range bytes.SplitAfterSeq(line, []byte("\r")) {

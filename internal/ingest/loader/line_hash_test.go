@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
 func computeLineHash(parts ...string) string {
@@ -22,4 +24,19 @@ func TestLineHashIsIndependentOfChunksAndTerminators(t *testing.T) {
 		}
 	}
 	require.NotEqual(t, computeLineHash("1\n23\n"), computeLineHash("12\n3\n"))
+}
+
+func TestVariantHashesAreIndependentOfChunks(t *testing.T) {
+	const text = "a\r\n\r\nb\r\n"
+	for offset := range len(text) {
+		hasher := newVariantHasher()
+		hasher.addText([]byte(text[:offset]))
+		hasher.addText([]byte(text[offset:]))
+		hashes := hasher.listTextHashes()
+		for _, variant := range []string{"a\n\nb", "a\n\nb\n", byteOrderMark + text} {
+			expected := newPrefix()
+			expected.extend([]byte(variant))
+			require.Contains(t, hashes, loadtag.GetTextHash(expected.encodeDigest()), "%q at offset %d", variant, offset)
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/overlap"
 	"github.com/shardstat/shardstat/internal/model/loadtag"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // A source stores equal content once, under whatever key, compression, line terminator or ETag. The load of an object has a tag with a digest of its
@@ -23,7 +24,7 @@ var ErrCopiedObject = errors.New("the object has the content")
 
 // identifyContent sets o.contentTag and the condition of the first commit. It fails for a corrupt archive, and for a copy of another load.
 func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error {
-	textHash, lineHash, err := o.hashRecords(view)
+	textHashes, lineHash, err := o.hashRecords(view)
 	if err != nil {
 		return err
 	}
@@ -35,7 +36,9 @@ func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error 
 	for _, source := range o.listSourceSpellings() {
 		sources = append(sources, formatLabel(source))
 		contentTags = append(contentTags, o.formatObjectContentTag(source, lineHash))
-		digestTags = append(digestTags, loadtag.FormatObjectDigestTag(formatLabel(source), textHash))
+		for _, textHash := range textHashes {
+			digestTags = append(digestTags, loadtag.FormatObjectDigestTag(formatLabel(source), textHash))
+		}
 	}
 	fileRowTag := o.formatRowTag(fileRowTagPrefix)
 	loads, err := o.config.Cluster.FindLoads(ctx, o.config.Table, slices.Concat(contentTags, digestTags, o.head.listFirstRowTags(), []string{fileRowTag}))
@@ -58,7 +61,7 @@ func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error 
 		}
 		return o.checkOriginalNotCorrected(ctx, view, sources)
 	}
-	if original.Feed == "" && loadtag.GetTextHash(original.Digest) != textHash && o.extendsLoad(view, original) {
+	if original.Feed == "" && loadtag.GetTextHash(original.Digest) != textHashes[0] && o.extendsLoad(view, original) {
 		return newRefusal("the object begins with the content of load %s (%s), and has further records. Download it and ingest it as a file, "+
 			"which stores only those, and then run loads --accept for the object; or retract that load", original.ID, original.Name)
 	}
@@ -119,14 +122,17 @@ func (o *objectLoad) checkOriginalNotCorrected(ctx context.Context, view inputVi
 }
 
 // hashRecords returns the hash in the digest that the load will end with, which is all that release 0.4.0 has recorded of an object's content.
-// lineHash omits a byte-order mark, and does not depend on the line terminators.
-func (o *objectLoad) hashRecords(view inputView) (textHash, lineHash string, _ error) {
+// In a table of such a release, the hashes of the text's variants follow it. lineHash omits a byte-order mark, and does not depend on the line terminators.
+func (o *objectLoad) hashRecords(view inputView) (textHashes []string, lineHash string, _ error) {
 	if o.head.parser == nil {
-		return o.head.firstRow.Hash, o.head.firstRow.Hash, nil // It covers all of a Parquet file.
+		return []string{o.head.firstRow.Hash}, o.head.firstRow.Hash, nil // It covers all of a Parquet file.
 	}
 	var digest string
 	source := newTextSource(o.file, &o.head, defaultChunkBytes, newPrefix())
 	source.lines = &lineHasher{}
+	if o.table.ID < schema.MinRandomTableID {
+		source.lines.variants = newVariantHasher()
+	}
 	source.lines.addText(bytes.TrimPrefix(o.head.data[:o.head.parser.GetHeaderLength()], []byte(byteOrderMark)))
 	err := source.readChunks(view, func(next *chunk) error {
 		next.computeDigest()
@@ -136,7 +142,11 @@ func (o *objectLoad) hashRecords(view inputView) (textHash, lineHash string, _ e
 	if isBadInput(err) { // The pass that stores the records reports it, after those that precede it.
 		err = o.file.verifyChecksum(view)
 	}
-	return loadtag.GetTextHash(digest), source.lines.getSum(), err
+	textHashes = []string{loadtag.GetTextHash(digest)}
+	if source.lines.variants != nil {
+		textHashes = append(textHashes, source.lines.variants.listTextHashes()...)
+	}
+	return textHashes, source.lines.getSum(), err
 }
 
 func hasAnyTag(load client.Load, tags []string) bool {
@@ -178,10 +188,10 @@ func (o *objectLoad) findOriginal(ctx context.Context, view inputView, loads []c
 // listFirstRowTags returns the tags of the files that begin with the first row of h, with LF or CRLF and with or without a byte-order mark.
 func (h *head) listFirstRowTags() []string {
 	tags := []string{h.firstRow.formatTag(firstRowTagPrefix)}
-	if h.parser == nil || h.hasBanner {
+	if h.firstRowText == nil {
 		return tags
 	}
-	text := strings.ReplaceAll(strings.TrimPrefix(string(h.getIdentifyingText()), byteOrderMark), "\r\n", "\n")
+	text := strings.ReplaceAll(strings.TrimPrefix(string(h.firstRowText), byteOrderMark), "\r\n", "\n")
 	for _, lines := range []string{text, strings.ReplaceAll(text, "\n", "\r\n")} {
 		for _, prefix := range []string{"", byteOrderMark} {
 			tags = append(tags, newTextPrefix([]byte(prefix+lines)).formatTag(firstRowTagPrefix))

@@ -11,6 +11,9 @@ import (
 // TableID identifies a table. IDs start at 1 and are never reused.
 type TableID uint32
 
+// MinRandomTableID exceeds the ID of every table that a release before 0.5.0 has created, and of no other.
+const MinRandomTableID = 1_000_000_000
+
 // ColumnID identifies a column within its table. IDs start at 1 and are never reused.
 type ColumnID uint16
 
