@@ -22,6 +22,8 @@ Above the limit each indexed byte earns half a byte of credit. The backlog there
 They are served in the order of their finish tags, as in fair queuing. The first version took the tag of the last admitted group as the virtual time.
 Forty equal groups that arrive together have one tag, so a small batch then waited for all of them, and got a 429 in the test. The virtual time now advances by a group's size divided by the number of waiters.
 
+With the load of 200 shards and a query every 2 s, each query took at most 1.7 s. A live writer's batches took 0.06 s in the median, and at most 3.9 s.
+
 ## Faults
 
 If the backlog has not shrunk for 5 s, all waiters are admitted. Their appends then find a hung disk as they did before, or reach the last limit, and the writers move to other workers.
