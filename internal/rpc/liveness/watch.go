@@ -147,7 +147,7 @@ func (w *Watch) waitForAnswer(ctx context.Context) pingResult {
 		// The timeout is computed anew, since other peers may have answered meanwhile.
 		switch overdue := time.Since(sendTime) - w.computeSilenceTimeout(sendTime); {
 		case overdue < 0:
-			delay = -overdue
+			delay = min(-overdue, maxInterval) // The allowance shrinks when a slow answer, as after a pause, expires.
 		case overdue < w.failureTimeout:
 			w.setState(Silent)
 			delay = w.failureTimeout - overdue

@@ -75,3 +75,16 @@ func TestLongCallEndsOnlyIfItsPeerStops(t *testing.T) {
 		require.Less(t, time.Since(startTime), 2*time.Second)
 	})
 }
+
+func TestAnswerAfterAPauseDelaysTheVerdictOnAnotherPeerOnlyWhileItIsRecent(t *testing.T) {
+	runWithPeers(t, nil, func(t *testing.T, network *simnet.Network, detector *Detector) {
+		network.Pause(otherPeer.Name)
+		time.AfterFunc(8*time.Second, func() { network.Resume(otherPeer.Name) })
+		require.NoError(t, detector.Ping(t.Context(), otherPeer, time.Minute))
+		network.Pause(watchedPeer.Name)
+		ctx, cancel := context.WithTimeout(t.Context(), sampleLifetime+maxInterval+time.Second)
+		defer cancel()
+		err := detector.RunWhileAlive(ctx, watchedPeer, func(ctx context.Context) error { return clock.Sleep(ctx, time.Hour) })
+		require.Equal(t, errcode.Unreachable, errcode.Get(err))
+	})
+}
