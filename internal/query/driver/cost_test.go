@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -239,4 +240,19 @@ func TestManySpansDoNotMultiplyTheBytesOfAKeyedExchange(t *testing.T) {
 	}
 	adjacentBytes, interleavedBytes := measureSentBytes([]snapshot.Span{{End: batchCount / 2}}), measureSentBytes(interleaved)
 	require.LessOrEqual(t, float64(interleavedBytes), maxRatio*float64(adjacentBytes))
+}
+
+func TestOversizedResultOfAnOuterGroupingIsRefusedAfterOneExchange(t *testing.T) {
+	const grouping, maxRatio = " FROM (SELECT object, size, count(*) AS hits FROM t GROUP BY 1, 2) pairs GROUP BY object HAVING max(hits) > 0", 3
+	extent := newMeteredExtent(t, 4, 4000, func(index int64) segmenttest.Row { return newRequestRow(index, index, 0, 0, index%7) })
+	extent.cache = pagecache.New(8 << 10)
+	config := Config{Memory: memory.NewBudget(4 << 20)}
+	smallResultBytes := extent.measureReadBytes(t, config, "SELECT object, max(hits)"+grouping+" AND max(hits) + object < 5")
+	cluster := extent.startWorker(t, config)
+	extent.readBytes.Store(0)
+	_, err := cluster.runQuery(t, bindQuery(t, "SELECT object, max(hits)"+grouping), "")
+	require.Equal(t, errcode.TooLarge, errcode.Get(err))
+	require.LessOrEqual(t, extent.readBytes.Load(), maxRatio*smallResultBytes)
+	// The same rows exceed the memory in the first attempt, but the result has only one of their columns.
+	extent.startWorker(t, Config{Memory: memory.NewBudget(16 << 20)}).checkQuery(t, "SELECT max(hits)"+grouping)
 }

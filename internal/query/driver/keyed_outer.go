@@ -25,7 +25,7 @@ func findOuterGrouping(split plan.Split) *plan.Grouping {
 func mergeOutputs(ctx context.Context, split plan.Split, runPass passRunner, estimateBytes rowSizeEstimator) (rows [][]value.Value, _ []plan.Step, err error) {
 	grouping := findOuterGrouping(split)
 	if grouping == nil {
-		rows, err = collectRows(ctx, split, runPass, estimateBytes)
+		rows, err = collectRows(ctx, split, runPass, estimateBytes, true)
 		return rows, split.Final, err
 	}
 	next := grouping.SplitLaterSteps(split.Final[1:])

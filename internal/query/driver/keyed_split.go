@@ -23,7 +23,7 @@ func (e *execution) exchangeAllGroups(ctx context.Context) ([][]value.Value, []p
 	rows, steps, err := e.trySplits(ctx, func(split plan.Split) ([][]value.Value, []plan.Step, error) {
 		return e.exchangeSplit(ctx, split, query.Filter, nil)
 	})
-	if !slices.ContainsFunc(query.Aggregates, isHolistic) || !needsFallback(err, choice.LargeGroups) {
+	if !slices.ContainsFunc(query.Aggregates, isHolistic) || isResultSizeError(err) || !needsFallback(err, choice.LargeGroups) {
 		return rows, steps, err
 	}
 	// The values of one group may be too many for one verifier. Such groups are few, so the searches can compute them.
@@ -66,7 +66,7 @@ func (e *execution) exchangeGroupRows(ctx context.Context, filter *plan.Predicat
 	runPass := func(consume func([]byte) error) error {
 		return e.exchangeGroups(ctx, filter, newGroupExchange(e.request.Query, split), consume)
 	}
-	return collectRows(ctx, split, runPass, estimateDecodedBytes)
+	return collectRows(ctx, split, runPass, estimateDecodedBytes, false)
 }
 
 func selectElements[T any](elements []T, indexes []int) []T {
@@ -88,7 +88,7 @@ func (e *execution) trySplits(ctx context.Context, exchange func(plan.Split) ([]
 	// The groups that share the first split's keys may be too many for one verifier. A hash of all keys divides them, and
 	// leaves their next step to the driver. That helps if the verifiers can still reduce them, to partial aggregates or to leaders.
 	dividesGroups := len(first.KeyIndexes) < len(query.GroupBy) && (findOuterGrouping(second) != nil || query.TopK != nil)
-	if !dividesGroups && second.RankLimit == 0 || !needsFallback(err, choice.HashAllKeys) {
+	if !dividesGroups && second.RankLimit == 0 || isResultSizeError(err) || !needsFallback(err, choice.HashAllKeys) {
 		return rows, steps, err
 	}
 	e.releaseFailedAttempt(ctx)
@@ -140,11 +140,16 @@ type passRunner func(consume func(output []byte) error) error
 // rowSizeEstimator returns the memory to reserve for rows.
 type rowSizeEstimator func(rows [][]value.Value) int64
 
-// collectRows returns the rows that split.Final receives.
-func collectRows(ctx context.Context, split plan.Split, runPass passRunner, estimateBytes rowSizeEstimator) (rows [][]value.Value, err error) {
+// collectRows returns the rows that split.Final receives. endsQuery states that those steps give the query's result.
+func collectRows(ctx context.Context, split plan.Split, runPass passRunner, estimateBytes rowSizeEstimator, endsQuery bool) (rows [][]value.Value, err error) {
 	isLimited := split.MaxRowCount > 0 && !slices.ContainsFunc(split.Final, func(step plan.Step) bool { return step.Sort == nil && step.Window == nil && step.Project == nil })
 	allowance, byteCount, limitedCount := memory.NewAllowance(ctx), int64(0), 0
+	// After a refusal the pass continues without its rows, to learn whether another strategy could succeed.
+	var meter *resultMeter
 	err = runPass(newRowConsumer(func(more [][]value.Value) (err error) {
+		if meter != nil {
+			return meter.addRows(ctx, more)
+		}
 		if rows, byteCount = append(rows, more...), byteCount+estimateBytes(more); isLimited && len(rows) > split.MaxRowCount {
 			return aggregate.NewTooManyGroupsError()
 		}
@@ -157,8 +162,18 @@ func collectRows(ctx context.Context, split plan.Split, runPass passRunner, esti
 			rows, err = limitRows(ctx, split, rows)
 			byteCount, limitedCount = estimateBytes(rows), len(rows)
 		}
+		if err != nil && endsQuery {
+			meter = maybeNewResultMeter(split, err)
+		}
+		if meter != nil {
+			allowance.Release()
+			err, rows = meter.addRows(ctx, rows), nil
+		}
 		return err
 	}))
+	if err == nil && meter != nil {
+		return nil, meter.refusal
+	}
 	return rows, err
 }
 
