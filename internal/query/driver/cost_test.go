@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -254,5 +255,8 @@ func TestOversizedResultOfAnOuterGroupingIsRefusedAfterOneExchange(t *testing.T)
 	require.Equal(t, errcode.TooLarge, errcode.Get(err))
 	require.LessOrEqual(t, extent.readBytes.Load(), maxRatio*smallResultBytes)
 	// The same rows exceed the memory in the first attempt, but the result has only one of their columns.
-	extent.startWorker(t, Config{Memory: memory.NewBudget(16 << 20)}).checkQuery(t, "SELECT max(hits)"+grouping)
+	cluster = extent.startWorker(t, Config{Memory: memory.NewBudget(14 << 20)})
+	reply, err := cluster.runQuery(t, bindQuery(t, "SELECT max(hits)"+grouping), MethodShuffle)
+	require.NoError(t, err)
+	require.Equal(t, slices.Repeat([][]value.Value{{value.NewInt(1)}}, len(extent.records)), [][]value.Value(reply.Rows))
 }
