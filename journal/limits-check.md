@@ -39,8 +39,8 @@ The second chooses large sizes, series and groupings more often, and failed for 
 
 It also found these, before or after the fixes: the leaders on the driver and [their requests](bugs/long-candidate-keys-exceeded-memory.md), [text extremes](bugs/text-extremes-exceeded-memory.md),
 [cached key cells](bugs/cached-key-cells-exceeded-memory.md), [many aggregates](bugs/many-aggregates-exceeded-memory.md), [row memberships](bugs/expanded-columns-exceeded-memory.md),
-2,048 long entries of a keyed exchange between two reservations, a lowercase buffer for each `ILIKE` pattern, and no check of the context in the binding of an array parameter or the planning of a long `OR`.
-The last four have no test of their own.
+the pair tables of a hundred keys, 2,048 long entries of a keyed exchange between two reservations, a lowercase buffer for each `ILIKE` pattern, and no check of the context in the binding of an array parameter or the planning of a long `OR`.
+The last five have no test of their own.
 
 ## Mechanism
 
@@ -52,8 +52,9 @@ Reserving every cell of a list of groups was wrong. It added 375 KiB to a query 
 
 These have a fixed bound, but no reservation:
 
-- the arguments and the caches of one expression, up to 96 MiB for each thread;
+- the [arguments and the caches](bugs/text-arguments-are-not-reserved.md) of one expression, up to 96 MiB for each thread;
 - the rows of a merged table of groups, up to 64 MiB and their text extremes, and the encoding of a leaf's table;
+- the rows of the leaders of a ranking per group, up to what one query may reserve. Keeping their reservation refused rankings with 180,000 leaders that had been answered with 256 MiB;
 - the text extremes in a verifier of the keyed exchange, which are as large as its reserved input;
 - a decoded plan, at about 160 bytes for each node of its expressions.
 

@@ -79,6 +79,8 @@ func (e *execution) computePartitionLeaderRows(ctx context.Context) (rows [][]va
 	if hasSums {
 		tiedGroups = listTiedGroups(partitions, len(scope.GroupBy)+1)
 	}
+	reservation := memory.GetReservation(ctx)
+	previousBytes, leaderBytes := reservation.GetBytes(), int64(0)
 	var leaders [][]keyed.KeyTotal
 	if ranksNullSums {
 		nullableGroups := listNullableGroups(partitions, search.Groups, len(scope.GroupBy)+len(totals)-1)
@@ -95,6 +97,7 @@ func (e *execution) computePartitionLeaderRows(ctx context.Context) (rows [][]va
 			if err := allowance.Add(rowBytes + int64(len(total.Key))); err != nil {
 				return nil, err
 			}
+			leaderBytes += int64(len(total.Key)) + memory.CountElementBytes[keyed.KeyTotal](1)
 			row := total.Key.AppendCells(make([]value.Value, 0, len(query.GroupBy)+1))
 			for position, index := range query.TopK.PartitionKeys {
 				row = slices.Insert(row, index, partitions[partition][position])
@@ -102,5 +105,8 @@ func (e *execution) computePartitionLeaderRows(ctx context.Context) (rows [][]va
 			rows = append(rows, append(row, e.newTotalCell(total.Sum, total.Valid)))
 		}
 	}
+	// The leaders are garbage now. Like those of a merged table, the rows are bounded, and the following steps reserve what they add.
+	allowance.Release()
+	reservation.Shrink(max(0, min(leaderBytes, reservation.GetBytes()-previousBytes)))
 	return rows, nil
 }

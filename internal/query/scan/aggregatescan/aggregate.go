@@ -82,7 +82,7 @@ func aggregateSlice(ctx context.Context, input *scan.Input, slice segment.Slice,
 	if err != nil {
 		return err
 	}
-	defer scan.ReserveScratch(ctx, groups.GroupLimit*accumulatorBytes*(len(aggregates)+1))()
+	defer scan.ReserveScratch(ctx, groups.GroupLimit*(accumulatorBytes*(len(aggregates)+1)+grouping.EstimateExtraPairBytes(groups.CountSparseKeys())))()
 	streams.matchedCount.Add(int64(rows.RowCount))
 	partial, err := aggregateGroups(ctx, rows, groups, aggregates, streams)
 	if err != nil {

@@ -51,6 +51,12 @@ type Key struct {
 	PairTable
 }
 
+// EstimateExtraPairBytes returns the memory per group of the pair tables of keyCount keys, beyond that of the usual first ones.
+func EstimateExtraPairBytes(keyCount int) int {
+	const usualKeyCount, pairBytes = 3, 32
+	return max(0, keyCount-usualKeyCount) * pairBytes
+}
+
 // NewNumbering returns the numbering of the groups of rows by groupBy. maxGroupCount limits the size of its hash tables.
 func NewNumbering(rows *rowfilter.Selection, groupBy []plan.GroupKey, maxGroupCount int) (*Numbering, error) {
 	return NewNumberingForArrays(rows, groupBy, maxGroupCount, 1)
@@ -270,4 +276,14 @@ func (k *Key) CountBytes() int {
 		byteCount += hintBytes*len(k.Buckets.hints) + bucketBytes*len(k.Buckets.EndCodes)
 	}
 	return byteCount
+}
+
+// CountSparseKeys returns the number of keys that have a pair table.
+func (g *Numbering) CountSparseKeys() (keyCount int) {
+	for index := range g.Keys {
+		if g.Keys[index].IsSparse {
+			keyCount++
+		}
+	}
+	return keyCount
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/aggregatescan"
+	"github.com/shardstat/shardstat/internal/query/scan/grouping"
 	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -109,7 +110,7 @@ func (k *Groups) computeChunks(ctx context.Context, slice keyed.Slice) ([][]keye
 // estimateRowBytes returns the memory that a chunk reserves for a row, as if each were a group.
 func (k *Groups) estimateRowBytes() int64 {
 	const pairBytes, accumulatorBytes = 64, 20
-	return int64(pairBytes + accumulatorBytes*len(k.table.Aggregates))
+	return int64(pairBytes + grouping.EstimateExtraPairBytes(len(k.table.GroupBy)) + accumulatorBytes*len(k.table.Aggregates))
 }
 
 // countChunkRows returns the size of a chunk. No slice, however narrow, divides the rows of one group, so only chunks keep that within the budget.
