@@ -178,7 +178,7 @@ func (s *session) executePortal(ctx context.Context, portal *portal, maxRows int
 	} else {
 		s.dropRows(portal)
 		tag := cmp.Or(portal.result.commandTag, getCommandTag(portal.parsed.Statement, len(rows)))
-		s.backend.Send(&pgproto3.CommandComplete{CommandTag: []byte(tag)})
+		s.completeCommand(portal, tag)
 	}
 	return nil
 }

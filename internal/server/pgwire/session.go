@@ -38,6 +38,8 @@ type session struct {
 	memory     sessionMemory
 	// isSkipping is set from an error in the extended protocol until the next Sync.
 	isSkipping bool
+	// withheldCompletion is the reply to an Execute whose change the next message may commit.
+	withheldCompletion *pgproto3.CommandComplete
 }
 
 func newSession(server *Server, connection net.Conn) *session {
@@ -100,8 +102,12 @@ func (s *session) run(ctx context.Context) error {
 
 // handleMessage reports a failed statement to the client, and returns only errors of the connection.
 func (s *session) handleMessage(ctx context.Context, message pgproto3.FrontendMessage) error {
-	if _, isSync := message.(*pgproto3.Sync); s.isSkipping && !isSync {
+	_, isSync := message.(*pgproto3.Sync)
+	if s.isSkipping && !isSync {
 		return nil
+	}
+	if !isSync {
+		s.sendWithheldCompletion()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -128,9 +134,28 @@ func (s *session) handleMessage(ctx context.Context, message pgproto3.FrontendMe
 		err = s.commitImplicitTransaction(ctx)
 	}
 	if err != nil {
+		s.withheldCompletion = nil
 		s.failStatement(err)
 	}
+	s.sendWithheldCompletion()
 	return s.sendReady()
+}
+
+// completeCommand withholds tag if a Sync would commit a change. The error of that commit then replaces tag,
+// because psycopg's pipeline mode cannot attribute an error that follows the last CommandComplete.
+func (s *session) completeCommand(portal *portal, tag string) {
+	s.withheldCompletion = &pgproto3.CommandComplete{CommandTag: []byte(tag)}
+	block := s.transaction
+	if portal.statement == nil || block == nil || block.isExplicit || block.schemaChange == nil {
+		s.sendWithheldCompletion()
+	}
+}
+
+func (s *session) sendWithheldCompletion() {
+	if s.withheldCompletion != nil {
+		s.backend.Send(s.withheldCompletion)
+		s.withheldCompletion = nil
+	}
 }
 
 func (s *session) runSimpleQuery(ctx context.Context, text string) error {
