@@ -33,10 +33,13 @@ func newTokenCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			token, err := options.createToken(command.Context())
-			if err == nil {
-				fmt.Fprintln(command.OutOrStdout(), token)
+			if err != nil {
+				return err
 			}
-			return err
+			if _, err := fmt.Fprintln(command.OutOrStdout(), token); err != nil {
+				return fmt.Errorf("print the token: %w; delete the last line of %s, and create another token", err, options.path)
+			}
+			return nil
 		},
 	}
 	flags := create.Flags()

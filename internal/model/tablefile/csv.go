@@ -24,13 +24,16 @@ func AppendCSVField(buffer []byte, text string, isGuarded bool) []byte {
 // isSpecialByte includes semicolons and tabs, at which spreadsheets also split, depending on the locale.
 var isSpecialByte = [256]bool{'"': true, ',': true, ';': true, '\t': true, '\r': true, '\n': true}
 
+// copyEndMarker ends the data for PostgreSQL's COPY if it is alone on a line and unquoted.
+const copyEndMarker = `\.`
+
 func needsQuotes(text string) bool {
 	for index := range len(text) {
 		if isSpecialByte[text[index]] {
 			return true
 		}
 	}
-	return text == ""
+	return text == "" || text == copyEndMarker
 }
 
 // IsGuardedType reports whether the values of a type are users' text, which a spreadsheet must not evaluate.
