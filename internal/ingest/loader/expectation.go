@@ -45,6 +45,9 @@ func (e *expectation) isMetBy(length, recordCount uint64) bool {
 	return length >= e.length || recordCount >= e.recordCount
 }
 
+// countsBadRecords reports whether recordCount is that of release 0.3.0, which has no length and may include bad records.
+func (e *expectation) countsBadRecords() bool { return e.length == math.MaxUint64 }
+
 func (e *expectation) formatTag() string {
 	return fmt.Sprintf(expectationTagFormat, e.length, e.recordCount, e.times.Oldest, e.times.Newest)
 }
@@ -63,7 +66,12 @@ func (f *fileLoad) applyExpectation(attributes client.LoadAttributes, next *chun
 	var expected expectation
 	recordCount := f.stored.Records + uint64(next.rowCount)
 	if f.stored.State == client.LoadIncomplete && f.config.OnConflict != Replace {
-		if expected = findExpectation(f.stored); !expected.isMetBy(next.endOffset, recordCount) {
+		expected = findExpectation(f.stored)
+		comparedCount := recordCount
+		if expected.countsBadRecords() {
+			comparedCount += f.stored.RejectCount + uint64(len(next.rejects))
+		}
+		if !expected.isMetBy(next.endOffset, comparedCount) {
 			attributes.State = client.LoadIncomplete
 		}
 	}

@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestInterruptedLoadOfRelease030WithABadRecordCompletes(t *testing.T) {
@@ -31,13 +30,11 @@ func TestInterruptedLoadOfRelease030WithABadRecordCompletes(t *testing.T) {
 	attributes := load.LoadAttributes
 	attributes.Sample = base64.RawURLEncoding.EncodeToString(binary.AppendUvarint(nil, lineCount))
 	require.NoError(t, SetAttributes(t.Context(), runner.cluster, runner.table, load, attributes))
+	runner.runLines(`write older.log 0..100 "bad\n" 100..199`, "load --quarantine older.log")
+	require.Equal(t, []string{client.LoadIncomplete}, runner.listOpenStates())
 	runner.runLine("load --quarantine a.log")
 	require.Len(t, runner.listNumbers(runner.table, "response_bytes"), lineCount-1)
-	var err error
-	if states := runner.listOpenStates(); len(states) > 0 {
-		err = fmt.Errorf("the open states are %v, expected none", states)
-	}
-	knownbug.ExpectFailure(t, "[incomplete]", err)
+	require.Empty(t, runner.listOpenStates())
 }
 
 // outageTransport answers the first export with shard_unavailable, and calls onRetry for each later one.

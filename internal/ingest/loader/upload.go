@@ -35,6 +35,7 @@ func (f *fileLoad) isEmptySwap(next *chunk, state string) bool {
 
 func (f *fileLoad) countChunk(next *chunk, response *client.BatchResponse) {
 	f.stored.Records += uint64(next.rowCount)
+	f.stored.RejectCount += uint64(len(next.rejects))
 	if response.Duplicate {
 		f.summary.PriorCount += uint64(next.rowCount)
 		return
