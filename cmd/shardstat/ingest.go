@@ -71,7 +71,7 @@ partitions, and each resumes where the table's stored messages end.`,
 	set.StringVar(&flags.onError, "on-error", "reject", "reject the file at a bad record, or quarantine the record in TABLE_rejects")
 	set.StringVar(&flags.timeZone, "time-zone", "UTC", "`ZONE` of timestamps that name none")
 	set.StringVar(&flags.dateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2024")
-	set.StringVar(&flags.decimalMark, "decimal-mark", "point", "point or comma, in double precision and real values")
+	set.StringVar(&flags.decimalMark, "decimal-mark", "point", "point or comma, in numeric, double precision and real values")
 	set.StringVar(&flags.emptyRows, "empty-rows", "", "skip CSV rows without a value, or store them as null")
 	set.BoolVarP(&flags.follow, "follow", "f", false, "keep loading what is appended, through rotation, or new objects, until interrupted")
 	set.BoolVar(&flags.replace, "replace", false, "swap the file atomically for the loaded one that it is a version of; fail if there is none")

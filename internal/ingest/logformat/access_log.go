@@ -18,9 +18,12 @@ const fastlyHostField = "req.http.host"
 // endTimeField is customTimeField for the directives with the prefix "end:".
 const endTimeField = "time_custom_end"
 
+// hourSuffix marks a declared time without a minute, to which every other time of the layout is preferred.
+const hourSuffix = "_hour"
+
 // accessLogAliases maps the standard columns to the fields that can fill them, preferred field first.
 var accessLogAliases = map[string][]string{
-	"ts":             {"msec", "time_iso8601", customTimeField, localTimeField, endTimeField},
+	"ts":             {"msec", "time_iso8601", customTimeField, localTimeField, endTimeField, customTimeField + hourSuffix, endTimeField + hourSuffix},
 	"object_id":      {targetField, "uri"},
 	"response_bytes": {bodySizeField, "bytes_sent"},
 	"customer":       hostFields,
@@ -223,7 +226,9 @@ func (s *accessLogSyntax) addDeclaredTimes(binder *binder) (err error) {
 			err = newInputError("the time in --log-format has no %s", missing)
 			continue
 		}
-		if !declared.hasTimeOfDay() {
+		if declared.isWholeHour() {
+			name += hourSuffix
+		} else if !declared.hasTimeOfDay() {
 			name, err = name+"_date", newInputError("the time in --log-format has no hour and minute")
 		}
 		cellIndex, used := s.addCell(name, declared.fieldIndexes...), declared

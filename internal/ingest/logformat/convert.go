@@ -18,7 +18,7 @@ var (
 	errNotBoolean = errors.New("is not a boolean: expected true or false, yes or no, on or off, 1 or 0")
 	errNotInet    = errors.New("is not an inet: expected one IPv4 or IPv6 address without a port")
 	errNotCidr    = errors.New("is not a cidr: expected a network such as 192.0.2.0/24, without bits set to the right of its mask")
-	errNotDate    = errors.New("is not a date: expected the year first, as in 2026-01-31")
+	errNotDate    = errors.New("is not a date: expected a day without a time or a zone, as in 2026-01-31")
 	errNotNumeric = errors.New("is not a numeric: expected a decimal number without a unit or a thousands separator")
 	errOutOfRange = errors.New("is outside the range")
 	errExpired    = errors.New("is older than the table's retention cutoff")
@@ -61,7 +61,7 @@ func parseNumber(text []byte, columnType value.Type, options *Options) (int64, e
 	case value.Timestamp:
 		return parseTimestamp(text, options)
 	case value.Date:
-		return parseDate(text)
+		return parseDate(text, options.DateOrder)
 	case value.Double, value.Real:
 		return parseFloat(text, columnType, options.HasDecimalComma)
 	case value.Boolean:
@@ -75,14 +75,24 @@ func parseNumber(text []byte, columnType value.Type, options *Options) (int64, e
 	}
 }
 
-// parseDate accepts the spellings with the year first, which are the unambiguous ones. A spreadsheet may append midnight.
-func parseDate(text []byte) (int64, error) {
+// parseDate accepts the dates that a timestamp may have. A spreadsheet may append midnight.
+func parseDate(text []byte, dateOrder string) (int64, error) {
 	for _, layout := range []string{"2006-1-2", "2006/1/2", "20060102", time.DateTime, "2006-01-02T15:04:05", "2006-01-02T15:04:05Z"} {
 		if day, err := time.Parse(layout, string(text)); err == nil && day.Year() > 0 && value.Date.IsValidNumber(day.UnixMicro()) {
 			return day.UnixMicro(), nil
 		}
 	}
-	return 0, errNotDate
+	civil, zone, err := parseWrittenTime(string(text), dateOrder)
+	if errors.Is(err, errDateOrder) {
+		return 0, err
+	} else if err != nil || zone != "" {
+		return 0, errNotDate
+	}
+	midnight, err := civil.resolve(nil, time.UTC)
+	if err != nil || !value.Date.IsValidNumber(midnight) {
+		return 0, errNotDate
+	}
+	return midnight, nil
 }
 
 func appendNumeric(vector *batch.Vector, column *schema.Column, text []byte, hasDecimalComma bool) error {

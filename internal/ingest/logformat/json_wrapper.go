@@ -67,13 +67,17 @@ func (p *Parser) hasUnclosedWrapper(body []byte) bool {
 	}
 }
 
-// unwrapOrReject is builder.rejectRecord for a record of text, unless that is a whole wrapper or array among other records. It then appends the elements.
+// unwrapOrReject is builder.rejectRecord for a record of text, unless that is a whole wrapper or array among other records, or several objects on a line of a file.
+// It then appends the elements.
 func (p *Parser) unwrapOrReject(builder *builder, cause error, reject Reject, record []byte) error {
 	objects, isJSON := p.syntax.(*jsonSyntax)
 	if !isJSON || len(record) > MaxRecordBytes && p.options.kind == fileInput {
 		return builder.rejectRecord(cause, "line", reject, record)
 	}
 	container, elements := objects.openContainer(getMessage(record))
+	if container == nil && p.options.kind == fileInput {
+		container, elements = objects.openConsecutiveObjects(getMessage(record))
+	}
 	if container == nil || container.isArray && !objects.isLines {
 		return builder.rejectRecord(cause, "line", reject, record)
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/model/schema"
-	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
@@ -65,26 +64,4 @@ func TestRequestThatEqualsAFragmentOrAListIsAccepted(t *testing.T) {
 func TestUnusualHostIsAcceptedInTheFirstLine(t *testing.T) {
 	knownbug.ExpectFailure(t, "line 1", parseFileRecords("<1>a ::1 - -", "a.example ::1 - -", "a.example ::1 - -"))
 	knownbug.ExpectFailure(t, "line 2", parseFileRecords("a.example, ::1 - -", "a.example ::1 - -", "a.example ::1 - -"))
-}
-
-func TestConsecutiveJSONObjectsOnOneLineAreInferred(t *testing.T) {
-	const input = `{"object_id": "/a", "size": 1}{"object_id": "/b", "size": 2}` + "\n"
-	require.NoError(t, checkRowCount(input, JSON, pairTable, Options{}, 2))
-	format := InferFormat("delivery", []byte(input), &Options{})
-	knownbug.ExpectFailure(t, "expected the end of the line", checkRowCount(input, format, pairTable, Options{}, 2))
-}
-
-func TestDateOrderAppliesToADateColumn(t *testing.T) {
-	table := newTable(schema.Column{Name: "valid_from", Type: value.Date})
-	result, err := ParseBody([]byte("valid_from\n02/01/2026\n"), CSV, table, parseQuery(t, "date_order=dmy"))
-	if err == nil {
-		require.Equal(t, []string{"2026-01-02"}, listRows(t, table, result.Batch))
-	}
-	knownbug.ExpectFailure(t, "expected the year first", err)
-}
-
-func TestDeclaredTimeWithAnHourAndNoMinuteIsAccepted(t *testing.T) {
-	require.NoError(t, checkRowCount("2024-03-01T10:00 /a 5\n", Combined, requestsTable, parseQuery(t, "time_zone=UTC&"+declareFormat("%{%FT%H:%M}t %U %b")), 1))
-	options := parseQuery(t, "time_zone=UTC&"+declareFormat("%{%FT%H}t %U %b"))
-	knownbug.ExpectFailure(t, "has no hour and minute", checkRowCount("2024-03-01T10 /a 5\n", Combined, requestsTable, options, 1))
 }

@@ -241,7 +241,14 @@ func (d *declaredTime) findMissingDatePart() string {
 }
 
 func (d *declaredTime) hasTimeOfDay() bool {
-	return d.isUnixTime() || ((d.has[hourComponent] || d.has[hourOfHalfDayComponent]) && d.has[minuteComponent])
+	return d.isUnixTime() || (d.hasHour() && d.has[minuteComponent])
+}
+
+func (d *declaredTime) hasHour() bool { return d.has[hourComponent] || d.has[hourOfHalfDayComponent] }
+
+// isWholeHour reports whether the hour is the least significant component.
+func (d *declaredTime) isWholeHour() bool {
+	return d.hasHour() && !d.hasTimeOfDay() && !d.has[secondComponent] && !d.has[fractionComponent]
 }
 
 // appendTime appends the time of a line in the notation of RFC 3339, with a zone only if the line

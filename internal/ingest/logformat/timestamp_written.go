@@ -32,33 +32,42 @@ var (
 // parseWrittenTimestamp reads the spellings of people and spreadsheets. It is
 // much slower than the paths for RFC 3339 and Unix time.
 func parseWrittenTimestamp(text string, options *Options) (int64, error) {
-	const maxLength = 64
-	if len(text) > maxLength {
-		return 0, errNotTimestamp
-	}
-	match := getWrittenPattern().FindStringSubmatch(text)
-	if match == nil {
-		return 0, errNotTimestamp
-	}
-	date, err := parseWrittenDate(match[1], options.DateOrder)
+	civil, zone, err := parseWrittenTime(text, options.DateOrder)
 	if err != nil {
 		return 0, err
 	}
+	return civil.resolve([]byte(zone), options.TimeZone)
+}
+
+// parseWrittenTime returns an empty zone if text has none.
+func parseWrittenTime(text, dateOrder string) (civil civilTime, zone string, _ error) {
+	const maxLength = 64
+	if len(text) > maxLength {
+		return civilTime{}, "", errNotTimestamp
+	}
+	match := getWrittenPattern().FindStringSubmatch(text)
+	if match == nil {
+		return civilTime{}, "", errNotTimestamp
+	}
+	date, err := parseWrittenDate(match[1], dateOrder)
+	if err != nil {
+		return civilTime{}, "", err
+	}
 	parseField := func(digits string) int64 { return max(0, parseDigits([]byte(digits))) }
-	civil := civilTime{
+	civil = civilTime{
 		year: int64(date.Year()), month: int64(date.Month()), day: int64(date.Day()),
 		hour: parseField(match[2]), minute: parseField(match[3]), second: parseField(match[4]),
 	}
 	civil.microsecond, _ = parseFraction([]byte(match[5]))
 	if meridiem := match[6]; meridiem != "" {
 		if civil.hour < 1 || civil.hour > 12 {
-			return 0, errTimestampRange
+			return civilTime{}, "", errTimestampRange
 		}
 		if civil.hour %= 12; strings.EqualFold(meridiem, "pm") {
 			civil.hour += 12
 		}
 	}
-	return civil.resolve([]byte(match[7]), options.TimeZone)
+	return civil, match[7], nil
 }
 
 // parseWrittenDate refuses even 13/01/2024 without dateOrder. Otherwise the
