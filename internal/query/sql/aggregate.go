@@ -121,6 +121,9 @@ func (a *aggregateBinder) restrictRows(condition *expression.Node) {
 
 func (a aggregateBinder) bindUnary(argument *expression.Node) *expression.Node {
 	switch name := a.node.Name; {
+	case name == "count" && !a.node.Modifiers.IsDistinct && argument.CanFail():
+		// Each record evaluates the whole argument, on which the check of a new generated column relies.
+		return a.newResult(plan.Aggregate{Function: plan.Count}, argument, value.Bigint)
 	case name == "count":
 		return a.bindCount(argument)
 	case name == "mode":

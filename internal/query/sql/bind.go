@@ -160,7 +160,7 @@ type statementState struct {
 	// expandedCount counts the nodes of reserveNodes, which expansionMemory covers.
 	expandedCount   int
 	expansionMemory *memory.Allowance
-	subqueries      []subqueryResult
+	subqueries      []*subqueryResult
 	// tables has each table that was bound, and expiringTables those of which a plan may name an expired period, the latest last.
 	tables         map[schema.TableID]*Table
 	expiringTables []*Table
@@ -177,7 +177,7 @@ type statementState struct {
 	setSubqueries map[*syntax.Node]bool
 	// deferredErr is the last error that deferValueError has cleared.
 	deferredErr error
-	// hasFailedIntermediate is set once a value has made computeIntermediate fail.
+	// hasFailedIntermediate is set once a value has made computeIntermediate or the lookup of a join fail.
 	hasFailedIntermediate bool
 	// readColumns is nil except in the passes of bindWithoutUnreadColumns, which share it.
 	readColumns map[intermediateColumn]bool
@@ -187,7 +187,7 @@ type statementState struct {
 	correlatedSubqueries map[*syntax.Node]bool
 	// subqueryModifiers has the modifiers of each subquery in an expression that was bound, and of each of its references to an outer column.
 	subqueryModifiers map[*syntax.Node]TypeModifiers
-	// avoidableErrors has the codes of the errors that another choice of the lookup of some join may avoid.
+	// avoidableErrors has the codes of the errors that another choice of the lookups of some join or EXISTS may avoid.
 	avoidableErrors []errcode.Code
 	// hasCollation is set once an expression with COLLATE was bound.
 	hasCollation bool

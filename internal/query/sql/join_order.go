@@ -43,8 +43,8 @@ func (b *binder) dropJoinOrder(r *relation, step *plan.Grouping) {
 	r.joinOrderErr = nil
 }
 
-// avoidError reports whether to swap the sides of a join whose lookup may cause an error with code: a table that
-// is larger than the other, or whose times no later condition can bound. It does so only after the statement has failed that way.
+// avoidError reports whether to replace a choice that may cause an error with code, such as a lookup that is larger than the other
+// table, or whose times no later condition can bound. It does so only after the statement has failed that way.
 func (b *binder) avoidError(code errcode.Code) bool {
 	if !slices.Contains(b.avoidableErrors, code) {
 		b.avoidableErrors = append(b.avoidableErrors, code)

@@ -78,7 +78,7 @@ func (b *binder) computeLookup(r *relation, keys *lookupKeys) *lookup {
 			if b.checkStatement != nil {
 				b.Fail(b.checkStatement())
 			}
-			b.subqueries = append(b.subqueries, subqueryResult{query: query})
+			b.registerSubquery(query)
 			return cached
 		}
 		rows = b.runSubquery(query)

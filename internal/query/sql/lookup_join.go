@@ -112,16 +112,17 @@ func (b *binder) joinLookup(left, right, probing *relation, columns []namedColum
 	}
 	// A scan may read the lookup's columns, and has no WideInteger. So the lookup stores each sum as a numeric, which needs no cast.
 	b.restoreSumCasts(m.source)
+	lookupColumns := m.listJoinedColumns(isOuter)
 	isLookupColumn := func(node *expression.Node) bool {
-		return node.Input >= firstLookup && node.Input < firstLookup+len(m.source.columns)
+		return node.Input >= firstLookup && node.Input < firstLookup+len(lookupColumns)
 	}
 	separateSides := func(node *expression.Node) *expression.Node {
 		return node.Rewrite(func(part *expression.Node) *expression.Node {
 			switch {
 			case isIntegerSum(part) && isLookupColumn(part.Operands[0]):
-				return m.newColumnSlot(part.Operands[0].Input - firstLookup)
+				return b.chargeExpansion(lookupColumns[part.Operands[0].Input-firstLookup])
 			case isLookupColumn(part):
-				return m.newColumnSlot(part.Input - firstLookup)
+				return b.chargeExpansion(lookupColumns[part.Input-firstLookup])
 			case part.Input > 0:
 				return b.chargeExpansion(probing.columns[part.Input-firstProbing].node)
 			}
@@ -129,12 +130,14 @@ func (b *binder) joinLookup(left, right, probing *relation, columns []namedColum
 		})
 	}
 	m.divideCondition(separateSides(condition))
+	hadError := b.Err != nil
 	var row *expression.Node
 	if isOuter {
 		row = m.addOuterMatch(probing)
 	} else {
 		row = m.addInnerMatch(probing)
 	}
+	b.recordFailedIntermediate(hadError)
 	for index, column := range columns {
 		columns[index].node = m.replaceSlots(separateSides(column.node), func(index int) *expression.Node {
 			if probe := m.findEqualProbe(index); probe != nil && !isOuter {

@@ -3,6 +3,7 @@ package sql
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -26,7 +27,8 @@ func (s *scope) bindCorrelatedExists(node *syntax.Node, reference *syntax.Node) 
 	}).bindFrom(query.From, whereClause{})
 	inner := s.newInnerBinder(s.findVisibleColumn)
 	m, slots := inner.newMatcher(source), &relation{columns: slices.Clone(source.columns)}
-	slots.mayJoinRecords = source.table != nil && (s.source.table != nil || s.source.mayJoinRecords) // Each conjunct is then part of a plan.
+	// If both queries read a table, each conjunct is part of a plan. Otherwise the coordinator may evaluate it, and accepts more forms of a nested EXISTS.
+	slots.mayJoinRecords = (s.source.table != nil || s.source.mayJoinRecords) && (source.table != nil || s.avoidError(errcode.Unsupported))
 	for index := range slots.columns {
 		slots.columns[index].node = m.newColumnSlot(index)
 	}

@@ -18,12 +18,14 @@ import (
 // MaxSubqueries is the most distinct subqueries of one statement that read the table.
 const MaxSubqueries = 32
 
-// subqueryResult is a plan that has run. A WITH query that is used twice runs once.
+// subqueryResult is a plan on which the statement depends. A WITH query that is used twice runs once.
 type subqueryResult struct {
 	query   *plan.Query
 	encoded []byte
-	rows    [][]value.Value
-	err     error
+	// hasRun is false if only its cached lookup was used.
+	hasRun bool
+	rows   [][]value.Value
+	err    error
 }
 
 // materialize computes the columns of r, and describes each. In a dry run there are no rows.
@@ -70,21 +72,32 @@ func (b *binder) runSubquery(query *plan.Query) [][]value.Value {
 	if b.Err != nil || b.isDryRun && b.RunSubquery != nil {
 		return nil
 	}
-	result := subqueryResult{query: query, encoded: wire.Marshal(query)}
-	if index := slices.IndexFunc(b.subqueries, func(other subqueryResult) bool { return bytes.Equal(other.encoded, result.encoded) }); index >= 0 {
-		b.Err = b.subqueries[index].err
-		return b.subqueries[index].rows
+	result := b.registerSubquery(query)
+	if result == nil {
+		return nil
+	}
+	if !result.hasRun && !b.isDryRun {
+		result.query.Attachments = listAttachments(result.query)
+		result.rows, result.err = b.RunSubquery(b.ctx, result.query)
+		result.hasRun = true
+	}
+	b.Err = result.err
+	return result.rows
+}
+
+// registerSubquery returns the entry of b.subqueries that equals query, and adds it if necessary. It fails and returns nil beyond MaxSubqueries.
+func (b *binder) registerSubquery(query *plan.Query) *subqueryResult {
+	encoded := wire.Marshal(query)
+	if index := slices.IndexFunc(b.subqueries, func(other *subqueryResult) bool { return bytes.Equal(other.encoded, encoded) }); index >= 0 {
+		return b.subqueries[index]
 	}
 	if len(b.subqueries) >= MaxSubqueries {
 		b.Fail(newTooLargeError("the statement has more than %d subqueries that read the table", MaxSubqueries))
 		return nil
 	}
-	if !b.isDryRun {
-		query.Attachments = listAttachments(query)
-		result.rows, result.err = b.RunSubquery(b.ctx, query)
-	}
-	b.subqueries, b.Err = append(b.subqueries, result), result.err
-	return result.rows
+	result := &subqueryResult{query: query, encoded: encoded}
+	b.subqueries = append(b.subqueries, result)
+	return result
 }
 
 // bindSubquery binds a subquery in an expression. Unless it is correlated, it runs now and becomes a

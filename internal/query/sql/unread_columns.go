@@ -57,7 +57,7 @@ func (b *binder) computeIntermediate(id intermediateID, r *relation) *relation {
 	if r.computeJoin(); b.readColumns == nil {
 		hadError := b.Err != nil
 		computed := b.computeRelation(r, id.getPlanOptions())
-		b.hasFailedIntermediate = b.hasFailedIntermediate || !hadError && errcode.Get(b.Err) == errcode.InvalidInput
+		b.recordFailedIntermediate(hadError)
 		return computed
 	}
 	reduced, sources := *r, make([]intermediateColumn, len(r.columns))
@@ -70,6 +70,13 @@ func (b *binder) computeIntermediate(id intermediateID, r *relation) *relation {
 	computed := b.computeRelation(&reduced, id.getPlanOptions())
 	computed.sources = sources
 	return computed
+}
+
+// recordFailedIntermediate follows the computation of an intermediate result. hadError states that b had failed before it.
+func (b *binder) recordFailedIntermediate(hadError bool) {
+	if !hadError && errcode.Get(b.Err) == errcode.InvalidInput {
+		b.hasFailedIntermediate = true
+	}
 }
 
 // recordReads adds the cells of r.rows at the 1-based positions to readColumns.

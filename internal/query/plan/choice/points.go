@@ -22,10 +22,11 @@ var (
 	MergeOuterGroups     = newPoint("merge the outer groups of verifiers")
 )
 
-// The strategies that a test can force, through Force. Sizes, estimates or a lack of memory select them otherwise.
+// The strategies that a test can force, through Force. Sizes, estimates, a lack of memory or an error select them otherwise.
 var (
 	SwapJoinSides     = newPoint("swap the sides of a join")
 	JoinOnCoordinator = newPoint("join records on the coordinator")
+	DeferLookupColumn = newPoint("evaluate a column of a lookup after the join")
 	ManyEarlyGroups   = newPoint("aggregate before a join despite many groups")
 	LateKeySetFilter  = newPoint("test the keys of a lookup after an aggregation")
 	DistinctKeys      = newPoint("remove the duplicates of EXISTS")
