@@ -39,9 +39,15 @@ func (c *Client) SetStoredObservation(observation logposition.Observation) {
 // GetObservation returns the highest position that the worker has seen since its last registration.
 func (c *Client) GetObservation() logposition.Observation {
 	contact := &c.tracker.contact
-	observation := logposition.Observation{Position: panics.CallLocked(&contact.mu, func() logposition.Position { return contact.position })}
-	_, peers := c.leader.GetAddressEpoch()
-	for _, peer := range peers {
+	position := panics.CallLocked(&contact.mu, func() logposition.Position { return contact.position })
+	epoch, peers := c.leader.GetAddressEpoch()
+	return CoordinatorList{Epoch: epoch, Peers: peers}.NewObservation(position)
+}
+
+// NewObservation returns position as an entry of the coordinators in l.
+func (l CoordinatorList) NewObservation(position logposition.Position) logposition.Observation {
+	observation := logposition.Observation{Position: position, AddressEpoch: l.Epoch}
+	for _, peer := range l.Peers {
 		observation.Addresses = append(observation.Addresses, peer.Address)
 	}
 	return observation
@@ -103,7 +109,7 @@ func (c *leaderContact) checkSuccessor(announcement *CoordinatorAnnouncement, pe
 func (c *leaderContact) checkProbe(announcement *CoordinatorAnnouncement, peers []rpc.Peer) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.stored != nil && c.stored.IsLostIn(announcement.Departures) {
+	if c.stored != nil && c.stored.IsLostIn(announcement.List.NewObservation(logposition.Position{}), announcement.Departures) {
 		return errcode.New(errcode.SequenceGap, missingEntriesMessage)
 	}
 	if announcement.LeaderID == c.leaderID || c.position == (logposition.Position{}) {

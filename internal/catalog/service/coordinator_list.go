@@ -36,7 +36,11 @@ func (s *Service) getCoordinatorList() catalog.CoordinatorList {
 // After a recovery, which raises generation, the operator has accepted such a loss.
 func (s *Service) checkObservation(request *catalog.RegisterRequest, generation uint64) error {
 	observation := request.LastObservation
-	if observation == nil || observation.Position.Generation < generation || !observation.IsLostIn(s.node.ListDepartures()) {
+	if observation == nil || observation.Position.Generation < generation {
+		return nil
+	}
+	current := s.getCoordinatorList().NewObservation(s.getAppliedPosition())
+	if !observation.IsLostIn(current, s.node.ListDepartures()) {
 		return nil
 	}
 	return errcode.New(errcode.Conflict, "worker %q has seen commits of the coordinators %v that their moved directories lack; "+

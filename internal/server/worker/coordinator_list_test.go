@@ -283,3 +283,19 @@ func TestKilledWorkerRefusesACopyThatLacksOnlyItsLastSeconds(t *testing.T) {
 		knownbug.ExpectFailure(c.t, "does not exist", err)
 	})
 }
+
+func TestWorkerRestartsAfterItsCoordinatorHasReturnedToAnEarlierAddress(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		first := c.current
+		c.moveCoordinator()
+		c.stopMachine(first)
+		c.stopMachine(c.current)
+		first.fs, first.state = c.current.fs.Clone(), c.current.state.Clone()
+		c.current = first
+		c.startMachine(first)
+		require.NoError(c.t, service.SetAddresses(c.t.Context(), c.admin, listMembersAt(first.address)))
+		c.checkCommits()
+		c.restartWorker(first.address)
+		c.checkCommits()
+	})
+}

@@ -30,16 +30,22 @@ type Observation struct {
 	_         struct{} `cbor:",toarray"`
 	Position  Position
 	Addresses []string
+	// AddressEpoch is that of Addresses.
+	AddressEpoch uint64
 }
 
-// IsLostIn reports whether the coordinators with departures descend from copies that were made before Position was committed:
-// all have left Addresses, none with that entry, and a majority with a log. A member that starts on an empty directory
+// IsLostIn reports whether the current coordinators descend from copies that were made before Position was committed: all have
+// since left Addresses, none with that entry, and a majority with a log. A member that starts on an empty directory
 // copies the log of the others, so it proves nothing. Neither does one that has remained, because the others copy its log.
-func (o Observation) IsLostIn(departures []Departure) bool {
+func (o Observation) IsLostIn(current Observation, departures []Departure) bool {
+	// The departure from an address stays listed after a return to it.
+	if current.AddressEpoch <= o.AddressEpoch {
+		return false
+	}
 	outdatedCount := 0
 	for _, address := range o.Addresses {
 		index := slices.IndexFunc(departures, func(departure Departure) bool { return departure.Address == address })
-		if index < 0 || departures[index].LogEnd.Compare(o.Position) >= 0 {
+		if index < 0 || slices.Contains(current.Addresses, address) || departures[index].LogEnd.Compare(o.Position) >= 0 {
 			return false
 		}
 		if departures[index].LogEnd.Index > 0 {

@@ -25,6 +25,8 @@ func TestObservationIsLostOnlyInAMajorityOfOutdatedLogs(t *testing.T) {
 		for index, logEnd := range test.logEnds {
 			departures = append(departures, Departure{Address: observation.Addresses[index], LogEnd: logEnd})
 		}
-		require.Equal(t, test.expected, observation.IsLostIn(departures), name)
+		require.Equal(t, test.expected, observation.IsLostIn(Observation{AddressEpoch: 1}, departures), name)
+		require.False(t, observation.IsLostIn(Observation{}, departures), "%s, before the observation", name)
+		require.False(t, observation.IsLostIn(Observation{AddressEpoch: 1, Addresses: []string{"a"}}, departures), "%s, and a return", name)
 	}
 }
