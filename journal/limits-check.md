@@ -48,6 +48,23 @@ The last five have no test of their own.
 
 Reserving every cell of a list of groups was wrong. It added 375 KiB to a query with 3.5 MiB, whose exchange then got `overloaded` in 3 of 12 runs. Only the cells beyond the width of the merged table are reserved, with 0 failures in 24.
 
+## After the fixes
+
+Of the last 560 statements, 5 failed. Three were the pair tables, and pass now. One was the text arguments below. One had 100 MiB beyond its reservations in the results of a derived column; that may be garbage of a growing buffer, and was not examined.
+A further 30 statements on the earlier code, selected for arrays of long numerics and for conditions of joins, did not show those two bugs either.
+
+On 300 equal seeds, 11 statements that the earlier code had answered failed. Four were rankings per group, and are answered again. One timed out on the busy machine, and passed when repeated.
+Four are sessions with megabytes of uncommitted SQL or of savepoints. Two double a column 16 times, and are refused with 256 MiB.
+
+The workers' CPU time for six queries on 13 million records, in units of 10 ms, alternately and on a busy machine. The later build has other changes too.
+
+| Query | Before | After |
+|---|--:|--:|
+| Top-100 with a pattern | 8, 10, 7 | 9, 7, 8 |
+| A mode per customer | 182, 171, 148 | 162, 140, 156 |
+| Three percentiles per customer | 100, 101, 100 | 106, 105, 102 |
+| A sum and `max(url)` per customer and hour | 62, 77, 66 | 84, 61, 66 |
+
 ## What remains
 
 These have a fixed bound, but no reservation:
