@@ -260,3 +260,14 @@ func TestOversizedResultOfAnOuterGroupingIsRefusedAfterOneExchange(t *testing.T)
 	require.NoError(t, err)
 	require.Equal(t, slices.Repeat([][]value.Value{{value.NewInt(1)}}, len(extent.records)), [][]value.Value(reply.Rows))
 }
+
+func TestRankingOfAFlatIdentifierLeavesItsLastTierToTheSegments(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	extent := newMeteredExtent(t, 4, 4000, func(index int64) segmenttest.Row {
+		return newRequestRow(index, random.Int64N(32000), random.Int64N(100), 200, random.Int64N(1000))
+	})
+	extent.buildDayFile(t)
+	observer := new(dayCluster)
+	extent.startWorker(t, Config{SizeShift: 14, DayObserver: observer}).checkQuery(t, "SELECT mode(object) FROM t")
+	require.NotEmpty(t, observer.usage.failures)
+}

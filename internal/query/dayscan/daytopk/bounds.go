@@ -354,6 +354,7 @@ func (t *Totals) mergeBounds(ranges []keyhash.Range, selected *keyhash.RangeSet,
 		return others
 	}
 	for goal := maxResidual - min(maxResidual/addedDivisor+others.residual, maxResidual); t.sumDayResiduals() > goal; {
+		t.refuseFlatTiers(goal)
 		t.readNextTiers(goal, goal)
 	}
 	return mergeDays(others, t.days)

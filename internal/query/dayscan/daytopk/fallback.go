@@ -17,6 +17,8 @@ const (
 	// The cells of an identifier have hashes, and take three times the bytes of those of the key column.
 	keyRowCost, countedRowCost, summedRowCost = 3, 0.5, 1
 	hashedTextCost                            = 96
+	// tableCellCost is that of adding a cell to a table that exceeds the processor's cache.
+	tableCellCost = 16
 )
 
 // switchToSegments leaves the punctual records of the window to the segments. The late ones stay with the outlying rows: segments
@@ -66,6 +68,19 @@ func (t *Totals) areSegmentsCheaper(days []*tierReader, goal uint64) bool {
 		sumCosts(func(day *tierReader) float64 { return day.estimateCellCost(t.ctx, dayGoal, rowCost) }) > rowCost
 }
 
+// refuseFlatTiers raises dayscan.ErrUnused if lowering the residuals to goal needs a large table of an identifier, and the segments cost less.
+// The first round of flat keys ends above their last tier, so only a later one meets it.
+func (t *Totals) refuseFlatTiers(goal uint64) {
+	dayGoal := goal / uint64(len(t.days))
+	needsLargeTable := slices.ContainsFunc(t.days, func(day *tierReader) bool {
+		tier := min(len(day.tiers), day.tierCount-1)
+		return day.key.Role != dayfile.KeyRole && day.getResidual() > dayGoal && day.needsLargeTable(tier, day.findTierScans(t.ctx, tier), dayGoal)
+	})
+	if needsLargeTable && t.areSegmentsCheaper(t.days, goal) {
+		segment.RaiseReadError(dayscan.ErrUnused)
+	}
+}
+
 // estimateRowCost returns the cost of the rows in the time slots of the day.
 func (d *day) estimateRowCost() float64 {
 	recordCount := d.estimateWindowRecords()
@@ -103,9 +118,22 @@ func (r *tierReader) estimateCellCost(ctx context.Context, goal uint64, maxCost 
 		scans := r.chooseTierScans(ctx, tier)
 		if cost += float64(countCells(scans)); goal == 0 && !r.hasHashes(scans) && r.findStoredHashes(tier) == nil {
 			cost += hashedTextCost * estimateSelectedCells(ctx, scans)
+		} else if r.needsLargeTable(tier, scans, goal) {
+			cost += tableCellCost * estimateSelectedCells(ctx, scans)
 		}
 	}
 	return cost
+}
+
+// needsLargeTable reports whether scans have many unsorted keys, of which a sketch excludes few, because goal is near their mean weight.
+func (r *tierReader) needsLargeTable(tier int, scans []dayscan.Scan, goal uint64) bool {
+	const minKeyCount, maxRatio = 1 << 20, 4
+	if !r.prefersSketch(tier, scans) || r.countMaxKeys(tier, scans[0]) <= minKeyCount>>(r.sizeShift/2) {
+		return false
+	}
+	recordCount, weight := r.estimateTotal()
+	keyRecordCount := r.countRecords(tier, tier+1) / float64(max(r.key.Tiers[tier].KeyCount, 1))
+	return float64(goal) < maxRatio*keyRecordCount*float64(weight)/float64(max(recordCount, 1))
 }
 
 // estimateSelectedCells reads a few pages of each scan.
