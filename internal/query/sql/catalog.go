@@ -62,11 +62,11 @@ func (b *binder) findRelation(name string) (table *Table, view *schema.View) {
 }
 
 // bindNamedRelation binds a table or a view. Every record that a statement can read comes from the relation that it returns.
-func (b *binder) bindNamedRelation(name string) (source *relation) {
+func (b *binder) bindNamedRelation(name string, bindConditions conditionBinder) (source *relation) {
 	table, view := b.findRelation(name)
 	switch {
 	case view != nil:
-		source = b.bindView(view)
+		source = b.bindView(view, bindConditions)
 		b.maybeRecordSource(name, view.ID, source, false)
 	case table != nil:
 		source, b.readsTable = newTableRelation(table.Schema), true

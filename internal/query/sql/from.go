@@ -22,8 +22,8 @@ func (b *binder) bindFrom(item *syntax.FromItem, where whereClause) *relation {
 	if item == nil || b.Err != nil {
 		return newSingleRow()
 	}
-	if item.Alias != "" { // WHERE cannot see the names inside.
-		where.offered = nil
+	if item.Kind == syntax.JoinItem && item.Alias != "" { // WHERE cannot see the names inside.
+		where.offered, where.enclosing = nil, enclosingWhere{}
 	}
 	source := b.bindUnaliased(item, where)
 	b.resolveUnknownColumns(source)
@@ -33,29 +33,33 @@ func (b *binder) bindFrom(item *syntax.FromItem, where whereClause) *relation {
 	if len(item.ColumnAliases) > len(source.columns) {
 		b.Fail(newInvalidError("%q has %d columns, but %d %w", item.Alias, len(source.columns), len(item.ColumnAliases), ErrExcessAliases))
 	}
-	for index := range source.columns {
-		if item.Alias != "" {
-			source.columns[index].qualifier, source.columns[index].isOuterJoined = item.Alias, false
-		}
-		if index < len(item.ColumnAliases) {
-			source.columns[index].name = item.ColumnAliases[index]
-		}
-	}
+	applyAliases(item, source.columns)
 	b.Err = item.Location.WrapError(b.Err)
 	return source
+}
+
+func applyAliases(item *syntax.FromItem, columns []namedColumn) {
+	for index := range columns {
+		if item.Alias != "" {
+			columns[index].qualifier, columns[index].isOuterJoined = item.Alias, false
+		}
+		if index < len(item.ColumnAliases) {
+			columns[index].name = item.ColumnAliases[index]
+		}
+	}
 }
 
 func (b *binder) bindUnaliased(item *syntax.FromItem, where whereClause) *relation {
 	switch item.Kind {
 	case syntax.TableItem:
-		return b.bindNamedRelation(item.Name)
+		return b.bindNamedRelation(item.Name, b.newConditionBinder(item, where))
 	case syntax.SystemItem:
 		return b.bindSystemItem(item)
 	case syntax.SubqueryItem:
 		if item.Query.ReferenceCount > 0 {
-			return b.bindCommonTable(item.Query)
+			return b.bindCommonTable(item.Query, b.newConditionBinder(item, where))
 		}
-		return b.bindQuery(item.Query)
+		return b.bindEnclosedQuery(item.Query, b.newConditionBinder(item, where))
 	case syntax.FunctionItem:
 		return b.bindFunctionItem(item)
 	case syntax.ValuesItem:
@@ -88,13 +92,13 @@ func (b *binder) bindSystemItem(item *syntax.FromItem) *relation {
 }
 
 // bindCommonTable binds one use of a WITH query. It sees the outer columns of its definition, not those of the use.
-func (b *binder) bindCommonTable(query *Select) *relation {
+func (b *binder) bindCommonTable(query *Select, bindConditions conditionBinder) *relation {
 	definition := *b
 	definition.outerResolvers = b.outerResolvers[:query.SubqueryDepth]
 	if b.inference != nil {
 		return definition.analyzeCommonTable(query)
 	}
-	source := definition.bindQuery(query)
+	source := definition.bindEnclosedQuery(query, bindConditions)
 	if b.readsTable = definition.readsTable; query.ReferenceCount > 1 {
 		source.addTieBreakers(source.listNodes())
 	}

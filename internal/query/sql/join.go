@@ -35,9 +35,9 @@ func (b *binder) bindJoin(item *syntax.FromItem, where whereClause) *relation {
 		var conjuncts []*expression.Node
 		offered, conjuncts = b.bindOffered(where, joined)
 		extended = append(extended, conjuncts...)
-	case clause.KeepsLeft && !clause.KeepsRight && b.isPartlyExpired(right):
+	case clause.KeepsLeft && !clause.KeepsRight && (b.isPartlyExpired(right) || choice.Force(choice.FilterNullableSide)):
 		extended = append(extended, b.listNullRejectingConjuncts(where, joined, right, len(left.columns)+1)...)
-	case clause.KeepsRight && !clause.KeepsLeft && b.isPartlyExpired(left):
+	case clause.KeepsRight && !clause.KeepsLeft && (b.isPartlyExpired(left) || choice.Force(choice.FilterNullableSide)):
 		extended = append(extended, b.listNullRejectingConjuncts(where, joined, left, 1)...)
 	}
 	if joined.mayJoinRecords = false; b.Err != nil {

@@ -23,7 +23,9 @@ func TestModeThroughAJoinWithARepeatedKeyIsSearched(t *testing.T) {
 	knownbug.ExpectFailure(t, "a group for each value", err)
 }
 
-func TestBoundOfAnOuterQueryReachesTheNullableSideOfAJoin(t *testing.T) {
-	_, err := runText("SELECT count(*) FROM (SELECT t.ts FROM objects LEFT JOIN t USING (size)) q WHERE ts >= '2021-09-05 04:00Z'", newCatalogEnvironment(expiringCatalog{}))
+func TestBoundOfAnOuterQueryReachesTheNullableSideThroughAGrouping(t *testing.T) {
+	const text = "SELECT sum(n) FROM (SELECT date_trunc('hour', t.ts) AS start, count(*) AS n FROM objects LEFT JOIN t USING (size) GROUP BY 1) q " +
+		"WHERE start >= '2021-09-05 04:00Z'"
+	_, err := runText(text, newCatalogEnvironment(expiringCatalog{}))
 	knownbug.ExpectFailure(t, "inside expired data", err)
 }

@@ -203,6 +203,8 @@ type whereClause struct {
 	offered []*syntax.Node
 	// taken is shared by the clauses of all joins.
 	taken map[*syntax.Node]bool
+	// enclosing has the conjuncts of outer queries, which no join takes.
+	enclosing enclosingWhere
 }
 
 func newWhereClause(condition *syntax.Node) whereClause {
@@ -229,6 +231,7 @@ func (w whereClause) passToSide(clause *syntax.JoinClause, isNullable bool) wher
 		return node.IsBareName() && slices.Contains(clause.UsingColumns, node.Name)
 	}
 	w.offered = slices.DeleteFunc(slices.Clone(w.offered), func(conjunct *syntax.Node) bool { return isNullable || containsWrittenNode(conjunct, isMergedColumn) })
+	w.enclosing = w.enclosing.passToSide(clause, isNullable)
 	return w
 }
 
@@ -247,10 +250,11 @@ func (b *binder) bindOffered(w whereClause, joined *relation) (written []*syntax
 	return written, bound
 }
 
-// listNullRejectingConjuncts returns the offered conjuncts that read only side, the nullable one of an outer join, and that no row without a match
+// listNullRejectingConjuncts returns the offered and enclosing conjuncts that read only side, the nullable one of an outer join, and that no row without a match
 // satisfies. WHERE still has to test them, but they may filter side first, and so bound its times. Its columns are the inputs from firstInput on.
 func (b *binder) listNullRejectingConjuncts(w whereClause, joined, side *relation, firstInput int) []*expression.Node {
 	_, conjuncts := b.bindOffered(w, joined)
+	conjuncts = append(conjuncts, b.bindEnclosing(w.enclosing, joined.columns)...)
 	return slices.DeleteFunc(conjuncts, func(conjunct *expression.Node) bool {
 		if !readsOnly(conjunct, side, firstInput) || conjunct.HasPlaceholder() || conjunct.IsLocal() {
 			return true

@@ -55,7 +55,7 @@ func (b *binder) analyzeStatement(query *Select, parameterUses []syntax.Paramete
 func (b *binder) analyzeQuery(query *Select) *relation {
 	for _, table := range query.CommonTables {
 		if table.HasParameter {
-			b.bindCommonTable(table.Query)
+			b.bindCommonTable(table.Query, nil)
 		}
 	}
 	source := b.bindFrom(query.From, whereClause{})

@@ -28,11 +28,15 @@ const (
 )
 
 // bindQuery returns the relation of query. The type of a literal among its columns is still Unknown.
-func (b *binder) bindQuery(query *Select) *relation {
+func (b *binder) bindQuery(query *Select) *relation { return b.bindEnclosedQuery(query, nil) }
+
+// bindEnclosedQuery is bindQuery for an item of FROM. bindConditions may be nil.
+func (b *binder) bindEnclosedQuery(query *Select, bindConditions conditionBinder) *relation {
 	if b.workCount += queryWorkCount; b.inference != nil {
 		return b.analyzeQuery(query)
 	}
 	where := newWhereClause(query.Where)
+	where.enclosing = newEnclosingWhere(query, bindConditions)
 	source := b.bindFrom(query.From, where)
 	b.currentQuery, b.readsTable = query, b.readsTable || source.table != nil
 	if query.Where != nil {

@@ -92,7 +92,7 @@ func (b *binder) hideColumnsFromView(source *relation) {
 }
 
 // bindView expands a view as a WITH query is, so that the planner sees through it.
-func (b *binder) bindView(view *schema.View) *relation {
+func (b *binder) bindView(view *schema.View, bindConditions conditionBinder) *relation {
 	// The catalog allows no cycle, but a chain of views could still exhaust the stack.
 	if b.viewDepth == syntax.MaxNesting {
 		b.Fail(newTooLargeError("views are nested more than %d levels deep", syntax.MaxNesting))
@@ -104,7 +104,13 @@ func (b *binder) bindView(view *schema.View) *relation {
 	inner, saved := *b, *b.Builder
 	inner.view, inner.viewDepth, inner.outerResolvers = view, b.viewDepth+1, nil
 	b.Builder.LiteralZone, b.Builder.Now = &zone, view.CreatedAt
-	source := inner.bindQuery(query)
+	source := inner.bindEnclosedQuery(query, func(columns []namedColumn) []*expression.Node {
+		if bindConditions == nil || len(columns) != len(view.Columns) {
+			return nil
+		}
+		applyViewNames(view, columns)
+		return bindConditions(columns)
+	})
 	b.Builder.LiteralZone, b.Builder.Now, b.readsTable = saved.LiteralZone, saved.Now, inner.readsTable
 	if b.Err == nil && len(source.columns) != len(view.Columns) {
 		b.Fail(newInvalidError("its query has %d columns instead of %d", len(source.columns), len(view.Columns)))
@@ -113,10 +119,14 @@ func (b *binder) bindView(view *schema.View) *relation {
 		b.Err = errcode.New(errcode.Get(b.Err), "view %q: %s", view.Name, b.Err.Error())
 		return newSingleRow()
 	}
-	for index := range source.columns {
-		source.columns[index].name = view.Columns[index].Name
-	}
+	applyViewNames(view, source.columns)
 	return source
+}
+
+func applyViewNames(view *schema.View, columns []namedColumn) {
+	for index := range columns {
+		columns[index].name = view.Columns[index].Name
+	}
 }
 
 // parseView returns the same tree for each use of a view, because the binder identifies the parts of a statement by their addresses.
