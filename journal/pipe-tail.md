@@ -12,6 +12,14 @@ The state of the SHA-256 at the end of the hole replaces the released text, so a
 
 A restore can leave the load's end in the hole. The loader then recognizes the load by its ID and the checkpoints of its head, lists a gap, and commits a range that skips to the tail. The gap comes first, so no kill can hide the loss.
 
+The first version recorded only the gap. The load's digest then covered text that it had not stored, and a complete copy was "already stored". Three repairs were considered:
+
+| Option | Result |
+|---|---|
+| A new load for the tail | Not built. It needs an input with shifted offsets and the old header, and has the false gaps of two pipe loads. |
+| A digest that no copy matches | Not built. The checks for a copy under another host name, other `--set` values or an object key need the match, and would store the copy twice. |
+| A tag with the skipped range, in the commit that skips it | Chosen. A copy is still recognized, and is refused or replaces the load. An extract of the pipe's beginning shares no record with such a load, and ignores it. |
+
 | Event | Behavior |
 |---|---|
 | Added column, or another conflict | The load is found again from the head and the tail. Tested. |

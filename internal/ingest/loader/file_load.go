@@ -68,6 +68,8 @@ type fileLoad struct {
 	comparedLoadIDs []string
 	// absentTags is the condition of the first commit.
 	absentTags []string
+	// pendingSkips has the range that the first commit after identify skips, if any.
+	pendingSkips []skippedRange
 	// storedRejectsOffset is the offset below which an earlier release has stored the rejects.
 	storedRejectsOffset uint64
 	replacedID          string

@@ -26,6 +26,7 @@ var errAlreadyStored = errors.New("a longer load has the file's records")
 func (f *fileLoad) resetIdentity() {
 	f.source, f.stored, f.head = nil, client.Load{}, head{}
 	f.absentTags, f.listedLoads, f.replacedID, f.lineage, f.isCompared = nil, nil, "", "", false
+	f.pendingSkips = nil
 }
 
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
@@ -50,6 +51,9 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	}
 	if err != nil {
 		return err
+	}
+	if f.file.reachesSkippedText(view, found.load) {
+		return newSkippedTextRefusal(found.load)
 	}
 	if err := f.checkOtherShards(ctx, view, found.load.Offset == 0); err != nil {
 		return err
@@ -93,8 +97,8 @@ func (f *fileLoad) chooseLoad(ctx context.Context, view inputView) (match, error
 	for _, load := range loads {
 		f.comparedLoadIDs = append(f.comparedLoadIDs, load.ID)
 		switch {
-		case load.Offset == 0 || f.differsInFirstRow(view, load) || f.wasRenamedBefore(load):
-		case f.canContinue(load):
+		case load.Offset == 0 || f.differsInFirstRow(view, load) || f.wasRenamedBefore(load) || f.file.precedesStoredText(view, load):
+		case f.canContinue(load) && (f.config.OnConflict != Replace || !f.file.reachesSkippedText(view, load)):
 			continuable = append(continuable, load)
 		case load.Records > 0 && load.Replaces == "":
 			others = append(others, load)
@@ -234,7 +238,7 @@ func (f *fileLoad) findContinuedLoad(ctx context.Context, view inputView, loads 
 }
 
 // findLoadOfOtherFile handles a file that continues none of its own loads. It fails if the file has the content of one of loads, which
-// have other options or another log, or of a load of another host name. It returns a load that the file may use anyway, or an empty match.
+// have other options, another log or skipped text, or of a load of another host name. It returns a load that the file may use anyway, or an empty match.
 func (f *fileLoad) findLoadOfOtherFile(ctx context.Context, view inputView, loads []client.Load) (match, error) {
 	switch {
 	case f.isAsNew():

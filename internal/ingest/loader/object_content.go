@@ -61,6 +61,9 @@ func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error 
 		}
 		return o.checkOriginalNotCorrected(ctx, view, sources)
 	}
+	if o.file.reachesSkippedText(view, original) {
+		return newSkippedTextRefusal(original)
+	}
 	if original.Feed == "" && loadtag.GetTextHash(original.Digest) != textHashes[0] && o.extendsLoad(view, original) {
 		return newRefusal("the object begins with the content of load %s (%s), and has further records. Download it and ingest it as a file, "+
 			"which stores only those, and then run loads --accept for the object; or retract that load", original.ID, original.Name)
@@ -164,7 +167,7 @@ func (o *objectLoad) findOriginal(ctx context.Context, view inputView, loads []c
 	var fileLoads []client.Load
 	for _, load := range loads {
 		switch {
-		case !o.mayBeCopyOf(load, contentTags):
+		case !o.mayBeCopyOf(load, contentTags) || o.file.precedesStoredText(view, load):
 		case load.Feed != "":
 			return load, nil
 		default:

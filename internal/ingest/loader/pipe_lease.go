@@ -62,7 +62,7 @@ func (f *fileLoad) renewLease(ctx context.Context) (err error) {
 		return nil
 	case f.holdsLease():
 		if _, err = f.commitChunk(ctx, newEmptyChunk(f.stored), f.stored.LoadAttributes); isConflict(err) {
-			f.lease.loadID, err = "", nil // The load was retracted, or another pipe has continued it.
+			return f.reviewLease(ctx)
 		}
 		return err
 	case f.lease.placeholder.ID == "":
@@ -75,6 +75,20 @@ func (f *fileLoad) renewLease(ctx context.Context) (err error) {
 		f.lease.placeholder, err = client.Load{}, nil
 	}
 	return err
+}
+
+// reviewLease follows a conflict of a renewal. A load that has not changed keeps the lease, because a restore or a change of the table has caused that.
+func (f *fileLoad) reviewLease(ctx context.Context) error {
+	current, err := f.findLoad(ctx, f.config.Table, f.stored.ID)
+	switch {
+	case err != nil:
+		return err
+	case current.Digest == f.stored.Digest:
+		f.source = nil // The next pass fetches the table again.
+	default:
+		f.lease.loadID = "" // The load was retracted or rolled back, or another pipe has continued it.
+	}
+	return nil
 }
 
 func (f *fileLoad) clearPlaceholder(ctx context.Context) error {

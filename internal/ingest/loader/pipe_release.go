@@ -128,8 +128,12 @@ func (f *fileLoad) maybeSkipReleasedText(ctx context.Context, found match) (*pre
 	if _, err := f.storeEmptyLoad(ctx, lost, client.LoadGap, nil); err != nil {
 		return nil, err
 	}
-	f.notify("%s: gap: the catalog has lost the lines between bytes %d and %d of the pipe, which the temporary file no longer has; "+
-		"load them from another copy, and run loads --accept", f.file.name, startOffset, endOffset)
-	f.file.released.loadID = found.load.ID
+	skipped := skippedRange{startOffset: startOffset, endOffset: endOffset}
+	if found.load.Records+found.load.RejectCount == 0 {
+		skipped.startOffset = 0 // The load has at most a header, with which an extract begins too.
+	}
+	f.notify("%s: gap: the catalog has lost %s of the pipe, which the temporary file no longer has; load a file with only those bytes, "+
+		"or end the pipe and load a complete copy with --replace; then run loads --accept", f.file.name, skipped.formatByteNumbers())
+	f.file.released.loadID, f.pendingSkips = found.load.ID, []skippedRange{skipped}
 	return f.file.released.prefix.clone()
 }

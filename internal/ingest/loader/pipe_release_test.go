@@ -4,16 +4,20 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
 const (
@@ -122,4 +126,89 @@ func TestRestoreBeyondTheTailOfAPipeIsAGap(t *testing.T) {
 			}
 		})
 	}
+}
+
+// startSkippingPipe returns a pipe with 550 lines whose load lacks the lines from firstLostNumber to firstTailNumber.
+func startSkippingPipe(t *testing.T, nodes *testCluster, firstLostNumber int) (pipe *releasingPipe, firstTailNumber int) {
+	pipe = startReleasingPipe(t, nodes)
+	lossLines := []string{"sql DROP TABLE TABLE_NAME", "sql CREATE TABLE TABLE_NAME (customer text, response_bytes bigint)"}
+	if firstLostNumber > 0 {
+		pipe.storeLinesUntil(firstLostNumber)
+		pipe.runLine("backup")
+		lossLines = []string{"restore"}
+	}
+	pipe.storeLinesUntil(500)
+	firstTailNumber = pipe.load.file.released.prefix.lineCount - 1
+	pipe.runLines(lossLines...)
+	pipe.storeLinesUntil(540)
+	pipe.runLine("sql ALTER TABLE TABLE_NAME ADD COLUMN status bigint") // The range must outlast another identification.
+	pipe.storeLinesUntil(550)
+	pipe.runLine(fmt.Sprintf("rows 0..%d %d..550 gap", firstLostNumber, firstTailNumber))
+	return pipe, firstTailNumber
+}
+
+func TestCopyOfAPipeWithSkippedTextIsRefusedOrReplacesItsLoad(t *testing.T) {
+	shorttest.Skip(t)
+	t.Parallel()
+	for _, firstLostNumber := range []int{0, 10} {
+		for _, remedy := range []string{"extract", "replace"} {
+			t.Run(fmt.Sprintf("%s from line %d", remedy, firstLostNumber), func(t *testing.T) {
+				t.Parallel()
+				pipe, firstTailNumber := startSkippingPipe(t, startCluster(t), firstLostNumber)
+				text := pipe.text.String()
+				require.NoError(t, os.WriteFile(pipe.getPath("copy.csv"), []byte(text), 0o600))
+				var refusal error
+				for _, config := range []Config{{}, {OnConflict: LoadAsNew}} {
+					_, refusal = pipe.newLoader(config).LoadFile(t.Context(), pipe.getPath("copy.csv"))
+					require.True(t, IsRefusal(refusal), "expected a refusal, got %v", refusal)
+				}
+				pipe.runLine(fmt.Sprintf("rows 0..%d %d..550 gap", firstLostNumber, firstTailNumber))
+				if remedy == "replace" {
+					pipe.runLine("load --replace copy.csv = 550")
+				} else {
+					var firstByte, lastByte int
+					_, advice, _ := strings.Cut(refusal.Error(), "which lacks ")
+					_, err := fmt.Sscanf(advice, "bytes %d to %d", &firstByte, &lastByte)
+					require.NoError(t, err)
+					header := text[:min(firstByte-1, strings.IndexByte(text, '\n')+1)]
+					require.NoError(t, os.WriteFile(pipe.getPath("extract.csv"), []byte(header+text[firstByte-1:lastByte]), 0o600))
+					pipe.runLine(fmt.Sprintf("load extract.csv = %d", firstTailNumber-firstLostNumber))
+				}
+				pipe.storeLinesUntil(560)
+				pipe.runLines("accept", "rows 0..560")
+			})
+		}
+	}
+}
+
+func TestIdlePipeKeepsItsLeaseAfterAConflict(t *testing.T) {
+	t.Parallel()
+	pipe := startReleasingPipe(t, startCluster(t))
+	pipe.storeLinesUntil(2)
+	pollAfterRenewalInterval := func() error {
+		pipe.load.lease.renewedAt = time.Unix(0, 0)
+		return pipe.storeText("")
+	}
+	requireRenewal := func() {
+		require.NoError(t, pollAfterRenewalInterval())
+		require.True(t, pipe.load.holdsLease())
+		require.Positive(t, pipe.load.lease.renewedAt.Unix())
+		require.Empty(t, pipe.load.lease.placeholder.ID)
+	}
+	pipe.runLine("sql ALTER TABLE TABLE_NAME ADD COLUMN status bigint")
+	require.NoError(t, pollAfterRenewalInterval())
+	requireRenewal()
+
+	restoring := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "application/json")
+		response.WriteHeader(http.StatusConflict)
+		_, _ = io.WriteString(response, `{"error":{"code":"conflict","message":"a restore is in progress"}}`)
+	}))
+	defer restoring.Close()
+	var err error
+	pipe.load.config.Cluster, err = client.New(client.Config{Servers: []string{restoring.URL}})
+	require.NoError(t, err)
+	require.True(t, isRestoreConflict(pollAfterRenewalInterval()))
+	pipe.load.config.Cluster = pipe.cluster
+	requireRenewal()
 }

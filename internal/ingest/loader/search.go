@@ -193,6 +193,7 @@ func (f *follower) isStored(ctx context.Context, file *input, view inputView, h 
 	if err != nil {
 		return false, err
 	}
+	loads = slices.DeleteFunc(loads, func(load client.Load) bool { return file.reachesSkippedText(view, load) })
 	found, err := file.matchLoads(view, loads, nil)
 	return err == nil && found.load.Offset > 0 && (found.stored == nil || !file.hasTextAfter(view, found.load.Offset)), nil
 }

@@ -1,0 +1,73 @@
+package loader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// A pipe skips the text that it has released and that the catalog has lost. The digest of its load covers that
+// text, so the commit that skips it also records its range. Rule 1 does not apply to another input that reaches the range.
+
+const (
+	skippedTagPrefix = "skipped:"
+	skippedTagFormat = skippedTagPrefix + "%d:%d"
+)
+
+// skippedRange is a range of text within the offset of a load whose records the load does not have.
+type skippedRange struct{ startOffset, endOffset uint64 }
+
+func (r skippedRange) formatTag() string {
+	return fmt.Sprintf(skippedTagFormat, r.startOffset, r.endOffset)
+}
+
+// formatByteNumbers counts from 1 and includes both ends, as head -c and tail -c do.
+func (r skippedRange) formatByteNumbers() string {
+	return fmt.Sprintf("bytes %d to %d", r.startOffset+1, r.endOffset)
+}
+
+// listSkippedRanges returns the ranges of load in ascending order.
+func listSkippedRanges(load client.Load) (ranges []skippedRange) {
+	for _, tag := range load.Tags {
+		var skipped skippedRange
+		if _, err := fmt.Sscanf(tag, skippedTagFormat, &skipped.startOffset, &skipped.endOffset); err == nil {
+			ranges = append(ranges, skipped)
+		}
+	}
+	slices.SortFunc(ranges, func(a, b skippedRange) int { return cmp.Compare(a.startOffset, b.startOffset) })
+	return ranges
+}
+
+// listSkippedTags returns the tags of the skipped ranges for the next commit.
+func (f *fileLoad) listSkippedTags() (tags []string) {
+	for _, skipped := range slices.Concat(listSkippedRanges(f.stored), f.pendingSkips) {
+		tags = append(tags, skipped.formatTag())
+	}
+	return tags
+}
+
+// reachesSkippedText reports whether view has text at an offset that load has skipped. It is false for the pipe that has released that text.
+func (in *input) reachesSkippedText(view inputView, load client.Load) bool {
+	ranges := listSkippedRanges(load)
+	return len(ranges) > 0 && load.ID != in.released.loadID && in.hasTextAfter(view, ranges[0].startOffset)
+}
+
+// precedesStoredText reports whether view ends before the first text that load has stored, as an extract of the beginning of its pipe does.
+func (in *input) precedesStoredText(view inputView, load client.Load) bool {
+	ranges := listSkippedRanges(load)
+	return len(ranges) > 0 && ranges[0].startOffset == 0 && !in.hasTextAfter(view, ranges[0].endOffset)
+}
+
+// newSkippedTextRefusal refuses an input that has both stored and skipped text of load.
+func newSkippedTextRefusal(load client.Load) error {
+	var descriptions []string
+	for _, skipped := range listSkippedRanges(load) {
+		descriptions = append(descriptions, skipped.formatByteNumbers())
+	}
+	return newRefusal("the input is a copy of the pipe of load %s, which lacks %s. If the input has every line of that pipe, end the pipe, "+
+		"and load the input as a file with --replace; otherwise load a file with only those bytes and the header, if any. "+
+		"Then run loads --accept for the gap", load.ID, strings.Join(descriptions, " and "))
+}
