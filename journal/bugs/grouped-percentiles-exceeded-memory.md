@@ -5,4 +5,4 @@
 - **Cause:** The driver allocated a cell, an answer and a target for each group and percentile, without a reservation.
 - **Fix:** The added cells and the targets are reserved first. The driver searches as many groups at a time as half of its free memory allows, so only the cells of the result have to fit.
 - **Test:** `TestPercentilesOfManyGroupsStayWithinTheMemory`, `TestPercentilesInChunksOfGroupsEqualThoseOfOneSearch`.
-- **Cost:** Further rounds for a query whose targets exceed that half, which are about 600,000 with `--memory 1GiB`.
+- **Cost:** Further rounds for a query whose targets exceed that half, which are about 600,000 with `--memory 1GiB`. The chunks [became smaller](concurrent-percentiles-waited-for-each-other.md) later.

@@ -189,6 +189,20 @@ func (r *Reservation) GetShareBytes() int64 {
 	return max(p.limitBytes/smallDivisor, (p.getLargeLimit()-p.usedBytes)/shareDivisor)
 }
 
+// GetRetainableBytes returns how many more bytes a job should keep between its rounds, if it can choose. The pool does not see a wait for
+// a lock or for another node, so jobs that filled the class would block the rounds that they wait for, until maxWait. The result is half
+// of what other jobs leave of half the class, and at least the size of a small reservation. It is advice, and reserves nothing.
+func (r *Reservation) GetRetainableBytes() int64 {
+	if r == nil {
+		return unlimitedBytes / shareDivisor
+	}
+	p := r.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	otherBytes := p.usedBytes - r.owner.byteCount
+	return max(p.limitBytes/smallDivisor, (p.limitBytes/2-otherBytes)/2)
+}
+
 type contextKey struct{}
 
 // contextValue has the reservation of a context, and the first one of the same job that it or a parent context received.

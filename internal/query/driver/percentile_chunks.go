@@ -11,11 +11,17 @@ import (
 func (e *execution) findPercentilesInChunks(ctx context.Context, list *groupList, groups []grouped.Group, indexes []int) error {
 	// The rest is for the rounds, and for the other searches of the query.
 	const memoryDivisor = 2
-	query, allowance := e.request.Query, memory.NewAllowance(ctx)
+	query, allowance, targetMemory := e.request.Query, memory.NewAllowance(ctx), memory.NewAllowance(ctx)
+	defer targetMemory.Release()
 	column := query.Aggregates[indexes[0]].Column
 	groupBytes := grouped.EstimatePercentileBytes(column, len(indexes), e.estimateKeyBytes(column))
 	for start, end := 0, 0; start < len(groups); start = end {
-		end = min(len(groups), start+int(max(1, getAvailableBytes(ctx)/memoryDivisor/groupBytes)))
+		targetMemory.Release()
+		chunkBytes := min(getAvailableBytes(ctx)/memoryDivisor, memory.GetReservation(ctx).GetRetainableBytes())
+		end = min(len(groups), start+int(max(1, chunkBytes/groupBytes)))
+		if err := targetMemory.Add(int64(end-start) * groupBytes); err != nil {
+			return err
+		}
 		chunk := &groupList{filter: list.filter, rows: list.rows[start:end]}
 		if err := e.findGroupPercentiles(ctx, chunk, groups[start:end], indexes); err != nil {
 			return err

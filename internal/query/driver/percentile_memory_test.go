@@ -31,11 +31,7 @@ func TestPercentilesOfManyGroupsStayWithinTheMemory(t *testing.T) {
 		return 0, recordIndex % groupCount, recordIndex
 	})
 	cluster := newTestCluster(t, rand.New(rand.NewPCG(1, 0)), Config{Memory: memory.NewBudget(budgetBytes)}, batches, schema.KeyOrder)
-	var fractions []string
-	for index := range percentileCount {
-		fractions = append(fractions, fmt.Sprint(float64(index+1)/(percentileCount+1)))
-	}
-	text := "SELECT object, percentile_disc(ARRAY[" + strings.Join(fractions, ", ") + "]) WITHIN GROUP (ORDER BY size) FROM t GROUP BY 1 ORDER BY 1 LIMIT 1"
+	text := "SELECT object, percentile_disc(" + formatFractions(percentileCount) + ") WITHIN GROUP (ORDER BY size) FROM t GROUP BY 1 ORDER BY 1 LIMIT 1"
 	query, budget := bindQuery(t, text), cluster.services[0].config.Memory
 	initialBytes, peakBytes := measureLiveBytes(), int64(0)
 	// The budget calls the resizer under a mutex, whenever the reservations have changed by a step.
@@ -63,11 +59,7 @@ func TestPercentilesInChunksOfGroupsEqualThoseOfOneSearch(t *testing.T) {
 		recordIndex++
 		return 0, recordIndex % groupCount, recordIndex * 7919 % 10_007
 	})
-	var fractions []string
-	for index := range percentileCount {
-		fractions = append(fractions, fmt.Sprint(float64(index+1)/(percentileCount+1)))
-	}
-	query := bindQuery(t, "SELECT object, percentile_disc(ARRAY["+strings.Join(fractions, ", ")+"]) WITHIN GROUP (ORDER BY size) FROM t GROUP BY 1")
+	query := bindQuery(t, "SELECT object, percentile_disc("+formatFractions(percentileCount)+") WITHIN GROUP (ORDER BY size) FROM t GROUP BY 1")
 	var replies []*Reply
 	for _, budget := range []*memory.Budget{nil, memory.NewBudget(16 << 20)} {
 		cluster := newTestCluster(t, rand.New(rand.NewPCG(1, 0)), Config{Memory: budget}, batches, schema.KeyOrder)
@@ -81,4 +73,30 @@ func TestPercentilesInChunksOfGroupsEqualThoseOfOneSearch(t *testing.T) {
 	for _, round := range replies[1].Rounds[1:] {
 		require.Contains(t, round.Method, "grouped")
 	}
+}
+
+func TestPercentilesDoNotWaitForTheMemoryThatOtherQueriesRetain(t *testing.T) {
+	const groupCount, percentileCount = 600, 40
+	var recordIndex int64
+	batches := generateBatches(1, 2*groupCount, func() (ts, object, size int64) {
+		recordIndex++
+		return 0, recordIndex % groupCount, recordIndex
+	})
+	cluster := newTestCluster(t, rand.New(rand.NewPCG(1, 0)), Config{Memory: memory.NewBudget(32 << 20)}, batches, schema.KeyOrder)
+	other := cluster.services[0].config.Memory.NewReservation(memory.Query, "another query")
+	defer other.Release()
+	require.NoError(t, other.TryGrow(other.GetMaxBytes()*3/5))
+	query := bindQuery(t, "SELECT object, percentile_disc("+formatFractions(percentileCount)+") WITHIN GROUP (ORDER BY size) FROM t GROUP BY 1 ORDER BY 1 LIMIT 1")
+	reply, err := cluster.runQuery(t, query, "")
+	require.NoError(t, err)
+	require.Len(t, reply.Rows, 1)
+}
+
+// formatFractions returns an SQL array of count evenly spaced fractions.
+func formatFractions(count int) string {
+	var fractions []string
+	for index := range count {
+		fractions = append(fractions, fmt.Sprint(float64(index+1)/float64(count+1)))
+	}
+	return "ARRAY[" + strings.Join(fractions, ", ") + "]"
 }

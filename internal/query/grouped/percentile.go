@@ -32,7 +32,7 @@ func EstimatePercentileBytes(column plan.Column, percentileCount int, keyBytes f
 	return memory.CountElementBytes[subrequest](1) + int64(percentileCount)*targetBytes
 }
 
-// FindPercentiles returns the value of percentile p in group g at index g*len(query.Percentiles)+p.
+// FindPercentiles returns the value of percentile p in group g at index g*len(query.Percentiles)+p. The caller reserves EstimatePercentileBytes for each group.
 func FindPercentiles(ctx context.Context, cluster Cluster, query PercentileQuery) ([]value.Value, error) {
 	if query.Percentiles[0].Column.Type == value.Text {
 		return (&percentileSearch[string]{PercentileQuery: query, codec: new(textCodec)}).run(ctx, cluster, kindTextBracket)
@@ -75,11 +75,6 @@ func (s *percentileSearch[V]) newRequest(kind Kind, targetCount int) Request {
 }
 
 func (s *percentileSearch[V]) run(ctx context.Context, cluster Cluster, kind Kind) ([]value.Value, error) {
-	allowance := memory.NewAllowance(ctx)
-	defer allowance.Release()
-	if err := allowance.Add(int64(len(s.Groups)) * EstimatePercentileBytes(s.Percentiles[0].Column, len(s.Percentiles), s.KeyBytes)); err != nil {
-		return nil, err
-	}
 	answers, open := make([]value.Value, len(s.Groups)*len(s.Percentiles)), s.listTargets()
 	if err := s.maybeRunPilot(ctx, cluster, kind, open); err != nil {
 		return nil, err
