@@ -62,12 +62,13 @@ func RunParallel(ctx context.Context, count, parallelism int, run func(index int
 	}))
 }
 
+// MinReservedBytes is the least that ReserveScratch reserves. A live table has many small segments, and each would otherwise lock the budget's mutex.
+const MinReservedBytes = 64 << 10
+
 // ReserveScratch adds byteCount to the reservation of ctx until release is called. If the memory is refused, it raises the error with
 // segment.RaiseReadError.
 func ReserveScratch(ctx context.Context, byteCount int) (release func()) {
-	// Small amounts are not reserved. A live table has many small segments, and each would otherwise lock the budget's mutex.
-	const minReservedBytes = 64 << 10
-	if byteCount < minReservedBytes {
+	if byteCount < MinReservedBytes {
 		return func() {}
 	}
 	reservation := memory.GetReservation(ctx)

@@ -86,6 +86,7 @@ func (s *totalScanner) findSupersets(slice segment.Slice, whole, part *plan.Pred
 	case part.Operator == plan.InIntervals && len(part.Intervals) == 1 && part.Column.ID != slice.Segment.GetTimeColumn():
 		column := slice.Segment.GetColumn(part.Column.ID)
 		codes, others := rowfilter.SplitInterval(whole, column)
+		others = rowfilter.FitPredicate(s.ctx, slice.Segment, others)
 		if rejected := rowfilter.Compile(s.ctx, slice, others).Invert(); codes.Start < codes.End && rejected.MaxRows <= rowfilter.CountSparseRows(slice.Segment) {
 			s.supersets = append(s.supersets, superset{column, codes, rejected.Restrict(column, codes)})
 		}

@@ -34,6 +34,7 @@ func newValuePart(ctx context.Context, input *scan.Input, slice segment.Slice, d
 	if allowed.Start >= allowed.End {
 		return valuePart{}
 	}
+	others = rowfilter.FitPredicate(ctx, source, others) // Later rounds may compile it again.
 	filter, releaseMatchers := rowfilter.CompileReserved(ctx, slice, others)
 	defer releaseMatchers()
 	if part, isStored := maybeNewStoredPart(ctx, input.CacheMemory, filter, column, allowed); isStored {

@@ -38,17 +38,24 @@ func TestMatchesOfManyPatternsAreReserved(t *testing.T) {
 	_, _, err := compile(budgetBytes)
 	require.Equal(t, errcode.TooLarge, errcode.Get(err))
 
-	var before, after runtime.MemStats
-	runtime.GC()
-	runtime.GC() // The second cycle empties the pools.
-	runtime.ReadMemStats(&before)
-	filter, reservation, err := compile(32 * budgetBytes)
-	require.NoError(t, err)
-	masks := []bitpack.Mask{{1}} // The first row suffices.
-	filter.MatchBlocks(0, masks)
-	runtime.GC()
-	runtime.ReadMemStats(&after)
-	runtime.KeepAlive(filter)
-	require.True(t, AreEmpty(masks))
-	require.Less(t, int64(after.HeapAlloc)-int64(before.HeapAlloc), reservation.GetBytes())
+	// The smaller budget has no room for a set of codes per pattern.
+	const codeSetBytes = patternCount * urlCount / 8
+	for size, isMerged := range map[memory.Size]bool{4 * budgetBytes: true, 128 * budgetBytes: false} {
+		var before, after runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second cycle empties the pools.
+		runtime.ReadMemStats(&before)
+		filter, reservation, err := compile(size)
+		require.NoError(t, err)
+		masks := []bitpack.Mask{{1}} // The first row suffices.
+		filter.MatchBlocks(0, masks)
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		runtime.KeepAlive(filter)
+		require.True(t, AreEmpty(masks))
+		liveBytes := int64(after.HeapAlloc) - int64(before.HeapAlloc)
+		require.Less(t, liveBytes, reservation.GetBytes())
+		require.Less(t, reservation.GetBytes(), liveBytes*3/2)
+		require.Equal(t, isMerged, liveBytes < codeSetBytes)
+	}
 }

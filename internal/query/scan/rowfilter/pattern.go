@@ -154,8 +154,9 @@ func (m *PatternMatcher) evaluateGroup(index int, known Coverage) {
 				return matches, false
 			}
 		}
+		pattern := m.pattern.restrictToGroup(m.Column, index)
 		for block := range m.Column.ScanTextBlocks(tested.Start, tested.End) {
-			m.pattern.matchBlock(block, found.addCode)
+			pattern.matchBlock(block, found.addCode)
 		}
 		return found, m.IsNegated
 	})

@@ -22,10 +22,12 @@ func LoadDictionaryMatcher(chunk segment.DictionaryChunk, predicate *plan.Predic
 		pattern  string
 		operator plan.Operator
 		isRegexp bool
+		isUnion  bool
 	}
 	// Matches and candidates have a bit per code, and the groups less than that.
 	costBytes := 3 * chunk.Column.DistinctCount / 8
-	return segment.LoadForQuery(chunk, matcherKey{predicate.Pattern, predicate.Operator, predicate.IsRegexp}, costBytes, func() *PatternMatcher {
+	key := matcherKey{predicate.Pattern, predicate.Operator, predicate.IsRegexp, len(predicate.Children) > 0}
+	return segment.LoadForQuery(chunk, key, costBytes, func() *PatternMatcher {
 		return NewPatternMatcher(chunk.Column, predicate)
 	})
 }

@@ -167,6 +167,7 @@ func TestPatternOnSlimSegmentsAndTheirDictionary(t *testing.T) {
 			}
 		}
 	})
+	t.Run("of a union equals its members", e.checkUnions)
 	t.Run("reads each text once per query", func(t *testing.T) {
 		e.reopenDictionary(t, 1<<30)
 		predicate := &plan.Predicate{Operator: plan.Like, Pattern: "%b.%4"}

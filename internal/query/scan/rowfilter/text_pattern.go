@@ -20,10 +20,15 @@ type TextPattern struct {
 	isExact, ignoresCase bool
 	// table is nil for a LIKE pattern, which is the only alternative.
 	table *pgregexp.Table
+	// union, unless it is nil, replaces all other fields.
+	union patternUnion
 }
 
 // CompileTextPattern requires that the operator of predicate is plan.Like or plan.NotLike.
 func CompileTextPattern(predicate *plan.Predicate) TextPattern {
+	if len(predicate.Children) > 0 {
+		return TextPattern{union: compileUnion(predicate)}
+	}
 	if !predicate.IsRegexp {
 		return TextPattern{alternatives: []likePattern{compileLikePattern(predicate.Pattern)}, isExact: true}
 	}
@@ -40,16 +45,22 @@ func (p *TextPattern) MatchText(text []byte) bool {
 	if p.table != nil {
 		return p.table.MatchText(text)
 	}
+	if p.union != nil {
+		return p.union.matchText(text)
+	}
 	return p.alternatives[0].matchText(text)
 }
 
 // dependsOnPrefixes is false if classifyPrefix always returns matchesSome.
 func (p *TextPattern) dependsOnPrefixes() bool {
-	return p.table != nil || p.alternatives[0].EndsWithPercent()
+	return p.table != nil || p.union != nil || p.alternatives[0].EndsWithPercent()
 }
 
 // classifyPrefix tells how many of the texts that start with prefix the pattern matches.
 func (p *TextPattern) classifyPrefix(prefix []byte) Coverage {
+	if p.union != nil {
+		return p.union.classifyPrefix(prefix)
+	}
 	if p.table == nil && p.alternatives[0].matchesExtensions(prefix) {
 		return MatchesAll
 	} else if p.table == nil {
@@ -71,7 +82,7 @@ func (p *TextPattern) mayMatchGroup(column *segment.Column, group int) bool {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(p.union, func(member *TextPattern) bool { return member.mayMatchGroup(column, group) })
 }
 
 // listRequiredLiterals returns texts that every match contains. isInfix states that there is one, and that every text with it matches.
@@ -84,6 +95,9 @@ func (p *TextPattern) listRequiredLiterals() (_ [][]byte, isInfix bool) {
 
 // maybeNewSuffixMatcher returns nil unless the pattern matches exactly the texts with one of some suffixes.
 func (p *TextPattern) maybeNewSuffixMatcher() *textpack.SuffixMatcher {
+	if p.union != nil {
+		return nil
+	}
 	var suffixes []string
 	for _, alternative := range p.alternatives {
 		suffix, isComplete := alternative.GetSuffix()
@@ -96,6 +110,10 @@ func (p *TextPattern) maybeNewSuffixMatcher() *textpack.SuffixMatcher {
 
 // matchBlock calls report with the code of each matching text, in ascending order.
 func (p *TextPattern) matchBlock(block segment.TextBlock, report func(code int)) {
+	if p.union != nil {
+		p.union.matchBlock(block, report)
+		return
+	}
 	if p.table == nil {
 		p.alternatives[0].matchBlock(block, report)
 		return

@@ -33,7 +33,6 @@ import (
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/scan"
-	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -106,21 +105,17 @@ func newTotals(ctx context.Context, input scan.Input, key, weight plan.Column, s
 	t.taskRowCount = int(input.TaskRecordCount)
 	var partSlices []segment.Slice
 	var queries []*totalsQuery
-	matcherBytes := 0
-	for _, each := range append([]scan.Input{input}, further...) {
+	inputs := append([]scan.Input{input}, further...)
+	if err := reserveMatchers(ctx, input.CacheMemory, inputs); err != nil {
+		return nil, err
+	}
+	for _, each := range inputs {
 		query := &totalsQuery{
 			key: key, weight: weight, cacheMemory: input.CacheMemory,
 			maxCounterBytes: shareBytes / 2 / int64(t.parallelism), minSketchedCount: defaultMinSketchedCount,
 		}
 		query.rowFilter, query.keyPatterns = separateKeyPatterns(each.Filter, key)
 		partSlices, queries = append(partSlices, each.Slices...), append(queries, slices.Repeat([]*totalsQuery{query}, len(each.Slices))...)
-		for _, slice := range each.Slices {
-			matcherBytes += rowfilter.EstimateMatcherBytes(slice.Segment, each.Filter)
-		}
-	}
-	// The parts keep their filters for all rounds.
-	if err := input.CacheMemory.Grow(ctx, int64(matcherBytes)); err != nil {
-		return nil, err
 	}
 	t.prefetcher = newKeyPrefetcher(input.PrefetchKeys, partSlices, key)
 	t.parts = make([]*totalsPart, len(partSlices))
