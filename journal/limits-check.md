@@ -65,6 +65,12 @@ The workers' CPU time for six queries on 13 million records, in units of 10 ms, 
 | Three percentiles per customer | 100, 101, 100 | 106, 105, 102 |
 | A sum and `max(url)` per customer and hour | 62, 77, 66 | 84, 61, 66 |
 
+## Reservations that refused too much
+
+The check runs one statement at a time, and accepts any refusal. So it missed four regressions: [concurrent percentiles](bugs/concurrent-percentiles-waited-for-each-other.md),
+[patterns of a top-k](bugs/patterns-slowed-a-top-k.md), [row memberships](bugs/row-membership-was-refused.md) and [repeated bindings](bugs/repeated-bindings-kept-their-reservations.md).
+Eight concurrent rankings per group, or tables of text extremes, still get 429 or 504 with 256 MiB. They did so before the reservations too.
+
 ## What remains
 
 These have a fixed bound, but no reservation:

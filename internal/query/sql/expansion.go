@@ -29,6 +29,16 @@ func (b *binder) reserveNodes(nodeCount int) {
 	b.Fail(b.expansionMemory.Add(memory.CountElementBytes[expression.Node](nodeCount) + memory.CountElementBytes[*expression.Node](nodeCount)))
 }
 
+// openExpansionScope makes closeScope return the memory of the nodes that are reserved until then. It is for a query that is bound repeatedly, and leaves only rows.
+func (b *binder) openExpansionScope() (closeScope func()) {
+	outer := b.expansionMemory
+	b.expansionMemory = memory.NewAllowance(b.ctx)
+	return func() {
+		b.expansionMemory.Release()
+		b.expansionMemory = outer
+	}
+}
+
 func newTooComplexError() error {
 	return newTooLargeError("the statement is too complex: its expressions expand to more than %d nodes or %d levels", maxWorkCount, maxExpressionDepth)
 }

@@ -145,6 +145,7 @@ func (s *scope) bindSubquery(node *syntax.Node) *expression.Node {
 		inner.Builder = s.newBuilder(s.ctx)
 		inner.Builder.LiteralZone, inner.Builder.Now = literalZone, literalTime
 		defer inner.ReleaseConstants()
+		defer inner.openExpansionScope()()
 		return inner.evaluateSubquery(node).Constant, inner.Err
 	}, arguments...)
 	callback.Constant = value.NewInt(int64(node.CommonTableScope)) // One text can name different WITH queries.

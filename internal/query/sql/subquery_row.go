@@ -47,8 +47,32 @@ func (s *scope) bindRowMembership(row, subquery *syntax.Node) *expression.Node {
 	if s.isDryRun {
 		return s.Call(expression.And, equalities...)
 	}
+	if !slices.ContainsFunc(fields, (*expression.Node).CanFail) { // An earlier field may guard a later one against an error.
+		order := orderByDistinctCount(rows, len(fields))
+		fields, columns = selectElements(fields, order), selectElements(columns, order)
+		rows = mapSlice(rows, func(row []value.Value) []value.Value { return selectElements(row, order) })
+	}
 	rows = slices.SortedFunc(slices.Values(rows), func(a, b []value.Value) int { return slices.CompareFunc(a, b, value.Compare) })
 	return s.newRowCondition(fields, columns, rows)
+}
+
+// orderByDistinctCount returns the indexes of the first columnCount cells of rows, by ascending
+// number of distinct values. In that order, newRowCondition tends to need the fewest alternatives.
+func orderByDistinctCount(rows [][]value.Value, columnCount int) []int {
+	order, distinctCounts := make([]int, columnCount), make([]int, columnCount)
+	for index := range order {
+		cells := map[value.Value]bool{}
+		for _, row := range rows {
+			cells[row[index]] = true
+		}
+		order[index], distinctCounts[index] = index, len(cells)
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(distinctCounts[a], distinctCounts[b]) })
+	return order
+}
+
+func selectElements[T any](elements []T, indexes []int) []T {
+	return mapSlice(indexes, func(index int) T { return elements[index] })
 }
 
 // newRowCondition returns the condition that fields equal the last cells of one of rows, which are sorted and equal in their other cells.
@@ -57,14 +81,14 @@ func (b *binder) newRowCondition(fields []*expression.Node, columns []Column, ro
 	index := len(columns) - len(fields)
 	if len(fields) == 1 {
 		cells := slices.Compact(mapSlice(rows, func(row []value.Value) value.Value { return row[index] }))
-		return b.Call(expression.In, fields[0], b.NewArrayConstant(columns[index].Type.GetArrayType(), cells))
+		return b.Call(expression.In, b.chargeExpansion(fields[0]), b.NewArrayConstant(columns[index].Type.GetArrayType(), cells))
 	}
 	alternatives := []*expression.Node{expression.NewBoolean(false)}
 	for start, end := 0, 1; start < len(rows) && b.Err == nil; end++ {
 		if end == len(rows) || rows[end][index] != rows[start][index] {
 			const alternativeNodeCount = 5 // AND, two comparisons and their constants.
-			b.reserveNodes(alternativeNodeCount + 2*countNodes(fields[0], maxWorkCount))
-			isEqual := b.Call("=", fields[0], expression.NewConstant(columns[index].Type, rows[start][index]))
+			b.reserveNodes(alternativeNodeCount)
+			isEqual := b.Call("=", b.chargeExpansion(fields[0]), expression.NewConstant(columns[index].Type, rows[start][index]))
 			alternatives, start = append(alternatives, b.Call(expression.And, isEqual, b.newRowCondition(fields[1:], columns, rows[start:end]))), end
 		}
 	}

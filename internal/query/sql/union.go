@@ -129,12 +129,14 @@ func (b *binder) bindRecursion(item *syntax.FromItem) *relation {
 	defer func(outer *relation) { b.workingTables[item.Recursion] = outer }(b.workingTables[item.Recursion])
 	for added, isFirst := whole, true; b.Err == nil && (isFirst || len(added.rows) > 0); isFirst = false {
 		b.workingTables[item.Recursion] = added
+		closeScope := b.openExpansionScope()
 		next := b.bindBranch(last, whole)
 		for index, column := range whole.columns {
 			next.columns[index].node, next.columns[index].name = b.Coerce(next.columns[index].node, column.node.Type, "a recursive column"), column.name
 			whole.columns[index].modifiers = column.modifiers.intersect(next.columns[index].modifiers)
 		}
 		added = computeNewRows(next)
+		closeScope()
 		whole = b.concatenate(whole, added)
 		b.Fail(postprocess.CheckSize(len(whole.rows), whole.width))
 	}
