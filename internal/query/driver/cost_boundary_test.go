@@ -121,10 +121,21 @@ func (s *failingScratchStore) WriteScratchFile(encode func(*pagefile.Writer) err
 }
 
 func TestRoundsFromAScratchFileEqualTheReference(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	extent := newMeteredExtent(t, 36, 500, func(index int64) segmenttest.Row {
-		return newRequestRow(index, random.Int64N(4000), random.Int64N(6000), random.Int64N(30), random.Int64N(1000)-200)
+	t.Run("256 KiB", func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 0))
+		checkScratchRounds(t, 256<<10, newMeteredExtent(t, 16, 500, func(index int64) segmenttest.Row {
+			return newRequestRow(index, random.Int64N(2000), random.Int64N(3000), random.Int64N(40), random.Int64N(100)-20)
+		}))
 	})
+	t.Run("512 KiB", func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 0))
+		checkScratchRounds(t, 512<<10, newMeteredExtent(t, 36, 500, func(index int64) segmenttest.Row {
+			return newRequestRow(index, random.Int64N(4000), random.Int64N(6000), random.Int64N(30), random.Int64N(1000)-200)
+		}))
+	})
+}
+
+func checkScratchRounds(t *testing.T, budgetSize memory.Size, extent *meteredExtent) {
 	for _, failure := range []error{nil, errors.New("the disk is full")} {
 		for _, text := range []string{
 			// These two searches have the same scope and the same subrequests.
@@ -132,7 +143,7 @@ func TestRoundsFromAScratchFileEqualTheReference(t *testing.T) {
 			"SELECT * FROM (SELECT extreme, url, rank() OVER (PARTITION BY extreme ORDER BY sum(size) DESC) AS r FROM t GROUP BY 1, 2) s WHERE r <= 2",
 		} {
 			scratch := &failingScratchStore{ScratchStore: extent, failure: failure}
-			extent.startWorker(t, Config{Memory: memory.NewBudget(512 << 10), Scratch: scratch}).checkQuery(t, text)
+			extent.startWorker(t, Config{Memory: memory.NewBudget(budgetSize), Scratch: scratch}).checkQuery(t, text)
 			require.Positive(t, scratch.fileCount.Load(), text)
 		}
 	}

@@ -1,26 +1,36 @@
 package coordinator
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/query/driver"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/auth"
 )
 
 func TestTextOfANumericResultIsReserved(t *testing.T) {
-	statement, err := sql.Parse("SELECT ARRAY[1e999, 1e999, 1e999, 1e999] FROM generate_series(1, 100)")
-	require.NoError(t, err)
-	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{})
-	require.NoError(t, err)
-	var textBytes int64
-	for _, cells := range formatRows(bound.Columns, bound.Rows) {
-		textBytes += int64(len(*cells[0]))
-	}
-	if reservedBytes := driver.EstimateResultBytes(bound.Rows) + estimateExpansionBytes(bound.Columns, bound.Rows); textBytes > reservedBytes {
-		err = fmt.Errorf("the result's text exceeds its reservation: %d bytes, %d reserved", textBytes, reservedBytes)
-	}
-	require.NoError(t, err)
+	const text = "SELECT ARRAY[1e999, 1e999, 1e999, 1e999] FROM generate_series(1, 100)"
+	runCoordinator(t, func(t *testing.T, c *Coordinator) {
+		executeWithMemory := func(reservation *memory.Reservation) (*Result, error) {
+			statement, err := sql.Parse(text)
+			require.NoError(t, err)
+			return c.Execute(t.Context(), &Request{Statement: statement, SQL: text, Role: auth.Admin, ResultMemory: reservation})
+		}
+		reservation := memory.NewBudget(64<<20).NewReservation(memory.Query, "the result")
+		result, err := executeWithMemory(reservation)
+		require.NoError(t, err)
+		var textBytes int64
+		for _, cells := range formatRows(result.Columns, result.Rows) {
+			textBytes += int64(len(*cells[0]))
+		}
+		// Each text is formatted and then encoded.
+		require.GreaterOrEqual(t, reservation.GetBytes(), 2*textBytes)
+		require.Less(t, reservation.GetBytes(), 3*textBytes)
+
+		_, err = executeWithMemory(memory.NewBudget(1<<20).NewReservation(memory.Query, "the result"))
+		require.Equal(t, errcode.TooLarge, errcode.Get(err))
+	})
 }
