@@ -188,7 +188,7 @@ func TestNoBuildStartsWhoseScratchFilesWouldBeRefused(t *testing.T) {
 		f.sealAndSettle()
 		advanceTime(time.Minute)
 		require.False(t, f.hasDayFile())
-		require.Empty(t, warnings.String())
+		require.Regexp(t, `^time=\S+ level=WARN msg="a day file waits for disk space;.*\n$`, warnings.String(), "no build may start and fail")
 		require.NoError(t, f.fs.Remove("other"))
 		advanceTime(time.Minute)
 		f.requireRewritten()
