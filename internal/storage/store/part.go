@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
@@ -151,10 +150,7 @@ func (p *part) reportDamage(cause error) {
 		return
 	}
 	p.isDamaged.Store(true)
-	isCurrent := panics.CallLocked(&p.replica.mu, func() bool { return slices.Contains(p.replica.parts, p) })
-	if isCurrent {
-		_ = p.replica.markDamaged(cause) // The reader has its own error.
-	}
+	p.replica.markDamagedIf(cause, func() bool { return slices.Contains(p.replica.parts, p) })
 }
 
 func sumOpenedBytes(parts []*part) (byteCount int64) {

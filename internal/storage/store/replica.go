@@ -114,11 +114,22 @@ func (r *replica) isDamaged() bool {
 // markDamaged records that cause makes the copy incomplete, and returns the error for a reader.
 // What is intact goes on answering. Nothing is removed from a damaged copy, since it may be the last.
 func (r *replica) markDamaged(cause error) error {
-	r.mu.Lock()
-	wasDamaged := r.damaged
-	r.damaged, r.readOnly = true, true
-	r.mu.Unlock()
-	return r.announceDamage(cause, wasDamaged)
+	r.markDamagedIf(cause, func() bool { return true })
+	return r.newDamageError(cause)
+}
+
+// markDamagedIf is markDamaged for the failure of one file. isUsedLocked reports whether the copy still uses
+// that file. It runs under the same hold of the mutex as the marking, so no repair can finish between the two.
+func (r *replica) markDamagedIf(cause error, isUsedLocked func() bool) {
+	var isUsed, wasDamaged bool
+	panics.RunLocked(&r.mu, func() {
+		if isUsed, wasDamaged = isUsedLocked(), r.damaged; isUsed {
+			r.damaged, r.readOnly = true, true
+		}
+	})
+	if isUsed {
+		_ = r.announceDamage(cause, wasDamaged) // The caller has its own error.
+	}
 }
 
 func (r *replica) announceDamage(cause error, wasDamaged bool) error {
@@ -130,6 +141,10 @@ func (r *replica) announceDamage(cause error, wasDamaged bool) error {
 			onDamage(r.extent)
 		}
 	}
+	return r.newDamageError(cause)
+}
+
+func (r *replica) newDamageError(cause error) error {
 	return errcode.New(errcode.ShardUnavailable, "copy of extent %d is damaged: %w", r.extent, cause)
 }
 

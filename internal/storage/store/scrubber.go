@@ -60,27 +60,44 @@ func (r *replica) scrubFiles(ctx context.Context, isSelected func(FileID) bool, 
 		if !isSelected(id) {
 			continue
 		}
-		// A file that compaction has replaced meanwhile is not damaged. Its successor can have the same name, so it is tried twice.
-		err := r.runUnlessReadsHang(ctx, func(ctx context.Context) error {
-			if r.scrubFile(ctx, id, pace) == nil {
-				return nil
-			}
-			return r.nameLock.runLocked(ctx, func() error { return r.scrubFile(ctx, id, nil) })
-		})
+		err := r.scrubUsedFile(ctx, id, pace)
 		if ctx.Err() != nil {
 			return ctx.Err()
-		}
-		if err == nil || !slices.Contains(r.listUsedFiles(), id) {
-			continue
-		}
-		if !id.isLog() && !id.isSegment() {
-			r.findSharedFile(id).reportDamage(err)
-		} else if isDamage(err) {
-			err = r.markDamaged(err)
 		}
 		damage = errors.Join(damage, err)
 	}
 	return damage
+}
+
+// scrubUsedFile verifies the file id, and reports a failure to the part or shared file that had that name when the reads began.
+// A repair gives an intact file the name of a damaged one, so a successor is verified by reads of its own.
+func (r *replica) scrubUsedFile(ctx context.Context, id FileID, pace func(readBytes int) error) error {
+	p, shared := r.findDurablePart(id), r.findSharedFile(id)
+	// A file that compaction has replaced meanwhile is not damaged. Its successor can have the same name, so it is tried twice.
+	err := r.runUnlessReadsHang(ctx, func(ctx context.Context) error {
+		if r.scrubFile(ctx, id, pace) == nil {
+			return nil
+		}
+		return r.nameLock.runLocked(ctx, func() error { return r.scrubFile(ctx, id, nil) })
+	})
+	switch {
+	case err == nil || ctx.Err() != nil || !slices.Contains(r.listUsedFiles(), id):
+		return ctx.Err()
+	case p != r.findDurablePart(id) || shared != r.findSharedFile(id):
+		return r.scrubUsedFile(ctx, id, pace)
+	case !isDamage(err):
+		return err
+	case shared != nil:
+		shared.reportDamage(err)
+		return err
+	case p != nil:
+		p.reportDamage(err)
+	default:
+		r.markDamagedIf(err, func() bool {
+			return slices.ContainsFunc(r.records, func(record logRecord) bool { return r.getLogID(record.logStart) == id })
+		})
+	}
+	return r.newDamageError(err)
 }
 
 func (r *replica) listUsedFiles() (files []FileID) {

@@ -164,7 +164,7 @@ func (f *sharedFile) reportDamage(cause error) {
 	})
 	switch {
 	case isPrimary:
-		_ = r.markDamaged(cause) // The reader has its own error.
+		r.markDamagedIf(cause, func() bool { return r.isPrimaryLocked(f) })
 	case isCurrent:
 		r.store.config.Logger.Warn("part of a day file is unusable and will be rebuilt", "extent", r.extent, "error", cause)
 		r.dropSharedFiles(func(shared *sharedFile) bool { return shared == f })

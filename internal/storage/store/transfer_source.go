@@ -132,6 +132,12 @@ func (r *replica) isSuspect(id FileID) bool {
 	return r.damaged && !id.isLog()
 }
 
+func (r *replica) findDurablePart(id FileID) *part {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.findDurablePartLocked(id)
+}
+
 func (r *replica) findDurablePartLocked(id FileID) *part {
 	if found := findParts(r.parts, id.Span); len(found) == 1 && found[0].getID() == id && found[0].isDurable() {
 		return found[0]
@@ -145,13 +151,7 @@ func (r *replica) recheckFile(ctx context.Context, id FileID) error {
 	if !slices.Contains(r.listUsedFiles(), id) {
 		return r.scrubFile(ctx, id, pace)
 	}
-	err := r.scrubFiles(ctx, func(other FileID) bool { return other == id }, pace)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if p := r.findDurablePartLocked(id); p != nil && err != nil && ctx.Err() == nil {
-		p.isDamaged.Store(true)
-	}
-	return err
+	return r.scrubUsedFile(ctx, id, pace)
 }
 
 // IsServingQueries reports whether a query has used the store so recently that more are likely, or a long one is still running.
