@@ -24,7 +24,7 @@ func isScaleUnsuitable(err error) bool {
 	return errors.Is(err, errUnevenKeys) || code == errcode.TooLarge || code == errcode.Overloaded
 }
 
-// sweepInKeyOrder is sweepWithPilot with a KeyScale. It changes only best, unless it proves the answer.
+// sweepInKeyOrder is sweepWithPilot with a KeyScale. It changes only best and hasUnresolvedTies, unless it proves the answer.
 func (s *search) sweepInKeyOrder(ctx context.Context) (bool, error) {
 	if s.IsWeighted || s.Format.IsText || !s.isLarge() {
 		return false, nil
@@ -43,7 +43,7 @@ func (s *search) sweepInKeyOrder(ctx context.Context) (bool, error) {
 	if isScaleUnsuitable(err) {
 		isProven, err = false, nil
 	}
-	if s.best = scaled.best; isProven {
+	if s.best, s.hasUnresolvedTies = scaled.best, scaled.hasUnresolvedTies; isProven {
 		s.bounds, s.verified, s.scale, s.isReusable = scaled.bounds, scaled.verified, scaled.scale, scaled.isReusable
 	}
 	return isProven, err

@@ -119,6 +119,8 @@ type search struct {
 	thresholdBound uint64
 	// hasSweptDirectly keeps a later step from repeating sweepDirectly.
 	hasSweptDirectly bool
+	// hasUnresolvedTies states that a sweep is unproven only because too many keys tie with the K-th, which no other hashes change.
+	hasUnresolvedTies bool
 	// isReusable states that bounds came from a sweep.
 	isReusable bool
 	// speculation is nil unless a task is probed.

@@ -51,8 +51,8 @@ func (s *search) sweep(ctx context.Context) (bool, error) {
 	}
 	// An Update has the scale of an earlier snapshot, whose ends may no longer enclose the keys.
 	s.discardScale()
-	if isProven, err := s.sweepInKeyOrder(ctx); err != nil || isProven {
-		return true, err
+	if isProven, err := s.sweepInKeyOrder(ctx); err != nil || isProven || s.hasUnresolvedTies {
+		return isProven, err
 	}
 	return s.sweepWithPilot(ctx)
 }
@@ -72,7 +72,7 @@ func (s *search) sweepWithPilot(ctx context.Context) (bool, error) {
 	s.bounds, s.verified = Bounds{bitCount: keyhash.Bits, residual: bound - 1}, map[uint64]bool{}
 	// Where too many keys tie at the bound to list, leave them to resolveTies.
 	tieCount := pilot.countTies(bound)
-	if float64(tieCount)*pilot.getScale() > float64(s.limits.candidateLimit/2) {
+	if s.hasTooManyTies(float64(tieCount) * pilot.getScale()) {
 		s.bounds.residual = bound
 	}
 	switch s.isReusable = true; {
@@ -98,7 +98,34 @@ func (s *search) sweepWithPilot(ctx context.Context) (bool, error) {
 	if tieCount = pilot.countTies(s.bounds.residual); tieCount == 0 {
 		return false, nil
 	}
-	return s.resolveTies(ctx, 2*s.K*len(pilot.keys)/tieCount)
+	isProven, err := s.resolveTies(ctx, 2*s.K*len(pilot.keys)/tieCount)
+	s.hasUnresolvedTies = err == nil && !isProven && s.hasTooManyTies(float64(tieCount)*s.measurePilotScale(pilot))
+	return isProven, err
+}
+
+// hasTooManyTies reports whether tieCount keys are more than a sweep lists as candidates.
+func (s *search) hasTooManyTies(tieCount float64) bool {
+	return tieCount > float64(s.limits.candidateLimit/2)
+}
+
+// measurePilotScale returns the number of keys above the residual for each such key of p, at most p.getScale(). They must all be in best.
+// The result is far below p.getScale() if p is a slice in key order whose keys are heavier than the others.
+func (s *search) measurePilotScale(p *pilot) float64 {
+	var heavyKeyCount, sampledKeyCount float64
+	for _, group := range s.best {
+		if s.Order.getWeight(group.Total) > s.bounds.residual {
+			heavyKeyCount++
+		}
+	}
+	for _, key := range p.keys {
+		if key.Excess > s.bounds.residual {
+			sampledKeyCount++
+		}
+	}
+	if sampledKeyCount == 0 {
+		return p.getScale()
+	}
+	return min(heavyKeyCount/sampledKeyCount, p.getScale())
 }
 
 func (s *search) sweepSlices(ctx context.Context, pilot *pilot) error {
