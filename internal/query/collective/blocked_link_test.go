@@ -2,6 +2,7 @@ package collective
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,13 +48,18 @@ func TestVerifiersShareTheFailureOfARelay(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newBlockedCluster(t, [2]int{51, 53}, [2]int{51, 54})
 		startTime := time.Now()
+		var leafCallCount atomic.Int64
 		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			if message.From == "w51" && message.To == "w52" && message.Method == methodServe && !message.IsReply {
+				leafCallCount.Add(1)
+			}
 			isToIntermediary := message.From == "w51" && (message.To == "w59" || message.To == "w0")
 			isForwarded := isToIntermediary && message.Method == methodServe && !message.IsReply && time.Since(startTime) > linkCheckInterval
 			return simnet.Verdict{Drop: message.Method == methodHedge || isForwarded}
 		})
 		// The relay waits for two failure timeouts in sequence, one for each copy.
 		require.NoError(t, c.checkExchangeDuration(25*time.Second))
+		require.EqualValues(t, 1, leafCallCount.Load(), "the relay must gather its row once for all verifiers")
 	})
 }
 
