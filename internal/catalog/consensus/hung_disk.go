@@ -48,24 +48,32 @@ func (l *stateLock) lockUnlessHung(ctx context.Context) (isLocked bool) {
 
 // detectHungCalls runs until ctx ends. It takes no lock that a hung call can hold.
 func (n *Node) detectHungCalls(ctx context.Context) {
-	wasHung := false
+	hadHungCalls, wasHung := false, false
 	n.config.Stalls.DetectHangs(ctx, diskTimeoutSeconds, func() {
+		calls := n.config.Stalls.ListHungCalls()
+		if len(calls) > 0 && !hadHungCalls {
+			n.config.Logger.Error("disk is failing", "error", calls[0].Describe())
+		} else if len(calls) == 0 && hadHungCalls {
+			n.config.Logger.Info("hung disk calls have returned")
+		}
+		hadHungCalls = len(calls) > 0
 		call := n.findHungCall()
 		if call != nil && !wasHung {
-			n.config.Logger.Error("disk is failing", "error", call.Describe())
 			close(*n.mu.diskHung.Load())
 		} else if call == nil && wasHung {
-			n.config.Logger.Info("hung disk calls have returned")
 			n.mu.diskHung.Store(new(make(chan struct{})))
 		}
 		wasHung = call != nil
 	})
 }
 
-// findHungCall returns the oldest hung call, or nil.
+// findHungCall returns the oldest hung call that takes the member out of service, or nil.
+// A cleanup does so only if another member can take over, because it delays no statement.
 func (n *Node) findHungCall() *vfs.PendingCall {
-	if calls := n.config.Stalls.ListHungCalls(); len(calls) > 0 {
-		return calls[0]
+	for _, call := range n.config.Stalls.ListHungCalls() {
+		if !call.IsCleanup || len(n.configuredMembers) > 1 {
+			return call
+		}
 	}
 	return nil
 }

@@ -43,3 +43,31 @@ func TestReadOfTheStateDoesNotBlockTheStallDetector(t *testing.T) {
 		c.checkConvergence()
 	})
 }
+
+func TestLeaderWithAHungCallLetsTheOnlyFollowerLead(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		c.checkConvergence()
+		leader, followers := c.waitForLeader()
+		c.crash(followers[1])
+		defer leader.node.config.Stalls.BeginCall(vfs.Call{Operation: "removal", Name: "000007.sst", IsCleanup: true}).End()
+		time.Sleep(2 * diskTimeoutSeconds * time.Second)
+		require.Equal(c.t, Recovering, leader.node.GetStatus().Role)
+		require.Equal(c.t, Leader, followers[0].node.GetStatus().Role)
+		c.commitCommands(3)
+	})
+}
+
+func TestSingleMemberStopsForAHungCallUnlessThatIsACleanup(t *testing.T) {
+	runInitializedCluster(t, 1, func(c *testCluster) {
+		node := c.members[0].node
+		defer node.config.Stalls.BeginCall(vfs.Call{Operation: "removal", Name: "000007.sst", IsCleanup: true}).End()
+		time.Sleep(2 * diskTimeoutSeconds * time.Second)
+		require.Equal(c.t, Leader, node.GetStatus().Role)
+		c.commitCommands(3)
+
+		defer node.config.Stalls.BeginCall(vfs.Call{Operation: "fsync", Name: "000008.sst"}).End()
+		time.Sleep(2 * diskTimeoutSeconds * time.Second)
+		require.Equal(c.t, Recovering, node.GetStatus().Role)
+		require.Contains(c.t, node.GetStatus().Reason, "000008.sst")
+	})
+}

@@ -52,9 +52,10 @@ type laggingError struct{ leader rpc.Peer }
 func (e laggingError) Error() string { return "copying the state of the leader " + e.leader.Name }
 
 // run is the life of the member. After a disk error nothing in memory is known to
-// be durable, so it starts again from the directory, as a new process would.
+// be durable, so it starts again from the directory, and keeps only the logEnd of a recovered log.
 // openErr is the reason why the storage is not attached yet, or nil.
 func (n *Node) run(ctx context.Context, openErr error) error {
+	var recovered *logEnd
 	for cause := openErr; ; {
 		for cause != nil {
 			n.withLock(func() { n.publishWaitingLocked(cause) })
@@ -66,7 +67,12 @@ func (n *Node) run(ctx context.Context, openErr error) error {
 			}
 			cause = n.attachStorage()
 		}
-		cause = n.alternateSteps(ctx)
+		var hasRecovered bool
+		hasRecovered, cause = n.alternateSteps(ctx, recovered)
+		recovered = nil
+		if hasRecovered {
+			recovered = new(n.storage.log.getEnd())
+		}
 		if closeErr := n.detachStorage(cause); ctx.Err() != nil {
 			return closeErr
 		}
@@ -86,10 +92,19 @@ func (n *Node) maybeDiscardUnreadable(ctx context.Context, cause error) {
 }
 
 // alternateSteps moves between recovery and replication until a disk error or the end of ctx.
-func (n *Node) alternateSteps(ctx context.Context) error {
-	// hasRecovered means that the log holds everything this member has ever acknowledged,
-	// and that its term is at least every term in which it has voted.
-	hasRecovered, hasResigned := false, false
+// recovered is the end of the log when the directory was last closed, or nil unless the member had recovered then.
+//
+// hasRecovered means that the log in memory holds everything this member has ever
+// acknowledged, and that its term is at least every term in which it has voted.
+func (n *Node) alternateSteps(ctx context.Context, recovered *logEnd) (hasRecovered bool, _ error) {
+	if recovered != nil && *recovered == n.storage.log.getEnd() {
+		hasRecovered = true
+		// After a failed fsync, the file may have been read from the cache.
+		if err := n.installLog(n.storage.log); err != nil {
+			return hasRecovered, err
+		}
+	}
+	hasResigned := false
 	var proof restartProof
 	for ctx.Err() == nil {
 		stepContext, pending, needsRecovery := n.beginStep(ctx)
@@ -111,7 +126,8 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 			hasRecovered = err == nil
 		default:
 			proof = restartProof{} // It does not cover the votes and acknowledgements of the replica.
-			err = n.runReplica(stepContext, hasResigned)
+			// A member whose disk still hangs would win the election with a single follower, only to stop again.
+			err = n.runReplica(stepContext, hasResigned || n.findHungCall() != nil)
 			hasRecovered, hasResigned = !errors.Is(err, errSuperseded), errors.Is(err, errResigned)
 			if errors.Is(err, errStalledDisk) {
 				_ = clock.Sleep(stepContext, resignationDelay) // an adoption cuts the wait short
@@ -121,13 +137,13 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 			}
 		}
 		if failure := n.storage.getFailure(); failure != nil {
-			return failure
+			return hasRecovered, failure
 		}
 		if errcode.Get(err) == errcode.DiskUnavailable {
-			return err
+			return hasRecovered, err
 		}
 	}
-	return ctx.Err()
+	return hasRecovered, ctx.Err()
 }
 
 // beginStep returns the context of the next step, and takes the pending adoption, if any, and Node.needsRecovery.

@@ -183,7 +183,7 @@ func TestRandomFaultsKeepEveryAcknowledgedCommandOnce(t *testing.T) {
 	for seed := range uint64(*scheduleCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runCluster(t, 3+2*int(seed%2), seed, func(c *testCluster) { runRandomSchedule(c, false) })
+			runCluster(t, 3+2*int(seed%2), seed, func(c *testCluster) { runRandomSchedule(c, false, false) })
 		})
 	}
 }
@@ -196,13 +196,23 @@ func TestRandomFaultsKeepEveryAcknowledgedUrgentCommandOnce(t *testing.T) {
 			if seed%4 == 3 {
 				memberCount = 5
 			}
-			runCluster(t, memberCount, seed, func(c *testCluster) { runRandomSchedule(c, true) })
+			runCluster(t, memberCount, seed, func(c *testCluster) { runRandomSchedule(c, true, false) })
+		})
+	}
+}
+
+func TestRandomReadFailuresKeepEveryAcknowledgedCommandOnce(t *testing.T) {
+	for seed := range uint64(*scheduleCount / 2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, 3+2*int(seed%2), seed, func(c *testCluster) { runRandomSchedule(c, seed%4 < 2, true) })
 		})
 	}
 }
 
 // runRandomSchedule makes three quarters of its proposals urgent if hasUrgentProposals is set.
-func runRandomSchedule(c *testCluster, hasUrgentProposals bool) {
+// With hasReadFailures, running members also reopen their directories, some after a rollback of the log.
+func runRandomSchedule(c *testCluster, hasUrgentProposals, hasReadFailures bool) {
 	require.NoError(c.t, Initialize(c.t.Context(), c.admin, c.peers))
 	c.checkConvergence()
 	c.network.SetFaults(simnet.Faults{
@@ -239,6 +249,11 @@ func runRandomSchedule(c *testCluster, hasUrgentProposals bool) {
 			c.network.Block(member.name, other.name)
 		case action < 14:
 			c.network.Heal()
+		case action < 16 && hasReadFailures:
+			failStateRead(member)
+		case action < 17 && hasReadFailures && unreliable[index].node != nil:
+			_ = rollBackLog(unreliable[index], backups[index]) // The backup may have no log yet.
+			failStateRead(unreliable[index])
 		default:
 			propose, command := member.node.Propose, fmt.Sprint("command ", step)
 			if hasUrgentProposals && step%4 != 0 {

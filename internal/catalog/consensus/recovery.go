@@ -25,6 +25,20 @@ import (
 //  2. A leader commits a barrier that was requested after the start, without this
 //     member. Every earlier acknowledgement is for an entry before the barrier, and
 //     no election that an earlier vote took part in can still be won.
+//
+// A process that opens its directory again after a disk error needs neither proof if it
+// had recovered, and finds the logEnd that it had in memory. Every acknowledgement and vote
+// follows from the log in memory, and equal ends mean equal logs, so it has forgotten nothing.
+
+// logEnd identifies the entries of a log, and the latest term in which its member may have voted.
+type logEnd struct {
+	clusterID, generation, term uint64
+	last                        position
+}
+
+func (l *raftLog) getEnd() logEnd {
+	return logEnd{clusterID: l.identity.ClusterID, generation: l.identity.Generation, term: l.term, last: l.getLast()}
+}
 
 var errNotInitialized = errors.New("no member that answers has state; a new cluster needs `shardstat init`")
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -93,13 +94,9 @@ func (n *Node) runReplica(ctx context.Context, hasResigned bool) error {
 	}
 	n.withLock(func() { r.stopLocked(context.Cause(ctx)) })
 	r.tasks.Wait()
-	if err := r.checkpointer.err; err != nil {
-		return err
-	}
-	if err := r.flushLog(); err != nil {
-		return err
-	}
-	return context.Cause(ctx)
+	// The log is written after a failed checkpoint too, or the member could not resume without the restart rule.
+	flushErr := r.flushLog()
+	return cmp.Or(r.checkpointer.err, flushErr, context.Cause(ctx))
 }
 
 func newReplica(n *Node) (*replica, error) {

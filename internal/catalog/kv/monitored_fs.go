@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 	"syscall"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
@@ -91,8 +92,9 @@ func (f *monitoredFS) OpenDir(name string) (pebblevfs.File, error) {
 	return f.wrapFile(name, file, err)
 }
 
+// Remove is called for obsolete tables by a goroutine of Pebble that does nothing else.
 func (f *monitoredFS) Remove(name string) error {
-	defer f.beginCall("removal", name).End()
+	defer f.stalls.BeginCall(vfs.Call{Operation: "removal", Name: name, IsCleanup: strings.HasSuffix(name, ".sst")}).End()
 	return f.FS.Remove(name)
 }
 
