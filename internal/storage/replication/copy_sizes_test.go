@@ -88,6 +88,8 @@ func TestDrainDoesNotFillADiskBeyondTheLimit(t *testing.T) {
 				require.NoError(t, c.Coordinators[0].SetDraining(t.Context(), "w0", true))
 				time.Sleep(time.Minute)
 				require.Less(t, c.Disks[2].GetUsedBytes(), capacityBytes*80/100)
+				_, wasRefused := c.Workers[2].repairs.refusalTimes.Load(random)
+				require.Equal(t, isShrinking, wasRefused, "only a catalog that does not know the disk may assign the copy")
 
 				c.AddWorkers(1)
 				time.Sleep(time.Minute)

@@ -32,12 +32,13 @@ func (f spaceHookFS) GetSpace(directory string) (vfs.Space, error) {
 func TestHungStatfsDoesNotBlockTheHeartbeat(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		var observed atomic.Pointer[replica]
-		var wasLocked atomic.Bool
+		var wasLocked, wasUnlocked atomic.Bool
 		s, err := Open(Config{Directory: "data", FS: spaceHookFS{vfstest.NewMemory(), func() {
 			if r := observed.Load(); r == nil {
 				return
 			} else if r.mu.TryLock() {
 				r.mu.Unlock()
+				wasUnlocked.Store(true)
 			} else {
 				wasLocked.Store(true)
 			}
@@ -53,5 +54,6 @@ func TestHungStatfsDoesNotBlockTheHeartbeat(t *testing.T) {
 		observed.Store(s.listReplicas()[0])
 		time.Sleep(10 * time.Minute) // The idle copy is merged into a file.
 		require.False(t, wasLocked.Load(), "the compactor calls GetSpace under the mutex of a replica")
+		require.True(t, wasUnlocked.Load(), "the compactor has not called GetSpace")
 	})
 }
