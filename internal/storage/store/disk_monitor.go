@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/wakeup"
 )
 
 const (
@@ -32,7 +33,13 @@ func (s *Store) MonitorDisk(ctx context.Context, probeDirectory string) {
 	detector := panics.WaitGroup{OnPanic: panics.Exit}
 	defer detector.Wait()
 	defer cancel()
-	detector.GoLoop(ctx, s.detectHungCalls)
+	newHangs := wakeup.NewSignal()
+	detector.GoLoop(ctx, func(ctx context.Context) { s.detectHungCalls(ctx, newHangs) })
+	detector.GoLoop(ctx, func(ctx context.Context) {
+		for newHangs.Wait(ctx) {
+			s.findHungCopies(ctx)
+		}
+	})
 	probes, headerReads := diskCaller{store: s}, diskCaller{store: s}
 	for clock.Sleep(ctx, minProbeInterval) == nil {
 		select {

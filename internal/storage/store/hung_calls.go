@@ -7,11 +7,13 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // detectHungCalls reports each copy with a hung read as damaged, until ctx ends. A copy whose writes hang can still be read, so it counts.
-func (s *Store) detectHungCalls(ctx context.Context) {
+// It notifies newHangs for each copy that was not damaged before.
+func (s *Store) detectHungCalls(ctx context.Context, newHangs wakeup.Signal) {
 	wasHung := false
 	s.stalls.DetectHangs(ctx, diskTimeoutSeconds, func() {
 		calls := s.stalls.ListHungCalls()
@@ -23,17 +25,57 @@ func (s *Store) detectHungCalls(ctx context.Context) {
 		wasHung = len(calls) > 0
 		for _, call := range calls {
 			if extent, isRead := findReadExtent(call); isRead {
-				s.reportHungRead(extent, call)
+				s.reportHungRead(extent, call, newHangs)
 			}
 		}
 	})
 }
 
-func (s *Store) reportHungRead(extent snapshot.ExtentID, call *vfs.PendingCall) {
+func (s *Store) reportHungRead(extent snapshot.ExtentID, call *vfs.PendingCall, newHangs wakeup.Signal) {
 	if r := s.findReplica(extent); r != nil {
+		if !r.isDamaged() {
+			defer newHangs.Notify()
+		}
 		_ = r.markDamaged(errors.New(call.Describe())) // The reader never gets an error.
 		r.hungReads.notifyAll()
 	}
+}
+
+// findHungCopies reads the headers of the undamaged copies after a hung read, which would otherwise find each only by its own timeout.
+// If the next copy after a hung one hangs too, all that remain are reported as damaged without a read, as on a disk whose probe hangs.
+func (s *Store) findHungCopies(ctx context.Context) {
+	reads, hasPreviousAnswered := diskCaller{store: s}, false
+	for _, r := range s.listReplicas() {
+		files := r.listUsedFiles()
+		if r.isDamaged() || len(files) == 0 {
+			continue
+		}
+		err := s.waitForHeaders(ctx, &reads, files)
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			_ = r.markDamaged(err) // No reader waits for the error.
+			if hasPreviousAnswered {
+				reads = diskCaller{store: s}
+			}
+		}
+		hasPreviousAnswered = err == nil
+	}
+}
+
+// waitForHeaders returns errDiskTimeout or the error of ctx, unless a read of the header of each of files returns.
+func (s *Store) waitForHeaders(ctx context.Context, reads *diskCaller, files []FileID) error {
+	for _, id := range files {
+		err := reads.runCall(ctx, func() error {
+			_, _ = readUncachedHeader(s.config.FS, s.getPath(id)) // An error is no hang: compaction may have replaced the file.
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findReadExtent returns the extent of which call reads a file.
