@@ -104,6 +104,8 @@ type Status struct {
 	MovingRawBytes uint64 `json:"moving_raw_bytes"`
 	// AwaitedWorkers names the workers that must take some of them, but are down or full.
 	AwaitedWorkers []string `json:"awaited_workers,omitempty"`
+	// AbandonedMoves counts the moves that the last rebalance has given up, because they would cost a zone or overfill a disk.
+	AbandonedMoves int `json:"abandoned_moves,omitempty"`
 	// Restoring is set from the start of a restore until one has succeeded.
 	Restoring bool `json:"restoring,omitempty"`
 	// CertificateExpiry is when the certificate of the answering coordinator or its authority expires. It is nil without TLS.

@@ -41,6 +41,9 @@ func newRebalanceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if description := describeAbandonedMoves(status); description != "" {
+			return errors.New(description)
+		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), describeBalance(status))
 		return err
 	})
@@ -93,6 +96,15 @@ func describeRebalance(status *client.Status) string {
 		progress += fmt.Sprintf("; some wait for %s, down or full; run 'shardstat rebalance' again to plan without them", strings.Join(status.AwaitedWorkers, ", "))
 	}
 	return progress
+}
+
+// describeAbandonedMoves returns "" unless the last rebalance has given up moves.
+func describeAbandonedMoves(status *client.Status) string {
+	if status.AbandonedMoves == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the last rebalance has given up %d moves that would cost a zone or fill a disk beyond %d%%; run 'shardstat rebalance' again",
+		status.AbandonedMoves, placement.MaxFillPercent)
 }
 
 func describeBalance(status *client.Status) string {

@@ -71,7 +71,7 @@ func writeStatusSummary(output io.Writer, status *client.Status) error {
 	if status.SameZoneExtents > 0 {
 		fmt.Fprintf(output, "%d extents have all their copies in one zone\n", status.SameZoneExtents)
 	}
-	for _, line := range []string{describeRebalance(status), describeRepairSpace(status)} {
+	for _, line := range []string{describeRebalance(status), describeAbandonedMoves(status), describeRepairSpace(status)} {
 		if line != "" {
 			fmt.Fprintln(output, line)
 		}

@@ -45,6 +45,8 @@ type Status struct {
 	MovingRawBytes uint64
 	// AwaitedWorkers names the workers that must take some of those extents but accept no copies, in ascending order.
 	AwaitedWorkers []string
+	// AbandonedMoveCount counts the moves that the last rebalance has given up.
+	AbandonedMoveCount int
 	// PendingCompactions sums the last heartbeats of the workers that are up.
 	PendingCompactions int
 }

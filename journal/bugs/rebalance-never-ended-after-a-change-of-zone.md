@@ -5,4 +5,4 @@
 - **Cause:** The planner rightly refused a move that costs a zone, but the rebalance awaited it. The same held for a target that had lost its space.
 - **Fix:** The planner reports such a move as blocked, and the leader takes the copyset from the extent and logs that. An automatic new plan was not built: it could choose the same move again, without end.
 - **Test:** `TestRebalanceEndsAfterATargetChangesItsZone`, `TestRebalanceEndsAfterATargetLosesItsSpace`.
-- **Cost:** The disks stay uneven until the next `rebalance`. The command prints their smallest and largest size.
+- **Cost:** The disks stay uneven until the next `rebalance`. The command [reports that](rebalance-hid-its-abandoned-moves.md).

@@ -184,8 +184,9 @@ func TestReplicatedExtentDoesNotWaitForSpaceOnASmallerDisk(t *testing.T) {
 	})
 }
 
-// runBlockedRebalance calls blockTarget for one of the new workers once the moves are planned. The rebalance must end nevertheless.
-func runBlockedRebalance(t *testing.T, blockTarget func(c *testCluster, target *testWorker)) {
+// runBlockedRebalance calls blockTarget for one of the new workers once the moves are planned. The rebalance must end nevertheless,
+// and report the moves that it has given up until the next request.
+func runBlockedRebalance(t *testing.T, expectsAbandonedMoves bool, blockTarget func(c *testCluster, target *testWorker)) {
 	runCluster(t, 1, 0, func(c *testCluster) {
 		c.startInZones("ab")
 		sizes := catalog.CopySizes{}
@@ -205,19 +206,52 @@ func runBlockedRebalance(t *testing.T, blockTarget func(c *testCluster, target *
 		status := c.getStatus()
 		require.False(c.t, status.IsRebalancing)
 		require.Zero(c.t, status.UnderReplicatedCount+status.SameZoneCount+status.NoSpaceCount)
+		require.Equal(c.t, expectsAbandonedMoves, status.AbandonedMoveCount > 0)
+		if !expectsAbandonedMoves {
+			c.waitForRebalance(c.workers, 12)
+		}
+
+		leader := c.findCoordinator(consensus.Leader)
+		c.stopCoordinator(leader)
+		c.startCoordinator(leader)
+		require.Equal(c.t, status.AbandonedMoveCount, c.getStatus().AbandonedMoveCount)
+		require.NoError(c.t, c.findCoordinator(consensus.Leader).Rebalance(c.t.Context()))
+		require.Zero(c.t, c.getStatus().AbandonedMoveCount)
 	})
 }
 
 func TestRebalanceEndsAfterATargetChangesItsZone(t *testing.T) {
-	runBlockedRebalance(t, func(c *testCluster, target *testWorker) {
+	runBlockedRebalance(t, true, func(c *testCluster, target *testWorker) {
 		require.NoError(c.t, target.stop())
 		target.zone = "a"
 		target.start()
 	})
 }
 
+func TestRebalanceContinuesAfterATargetRegainsItsSpace(t *testing.T) {
+	runBlockedRebalance(t, false, func(c *testCluster, target *testWorker) {
+		c.update(func() { target.health.Disk = catalog.DiskSpace{FreeBytes: 1_000, TotalBytes: 1_000} })
+		time.Sleep(15 * time.Second)
+		require.NotZero(c.t, c.getStatus().MovingCount)
+		c.update(func() { target.health.Disk = catalog.DiskSpace{} })
+	})
+}
+
+// refuseAllExtents makes target report a refusal of every extent of w0 for duration.
+func (c *testCluster) refuseAllExtents(target *testWorker, duration time.Duration) {
+	extents := c.workers[0].ListExtents()
+	c.update(func() { target.health.RefusedExtents = extents })
+	time.Sleep(duration)
+	c.update(func() { target.health.RefusedExtents = nil })
+}
+
+func TestRebalanceOutlastsOneRefusalButNotRepeatedOnes(t *testing.T) {
+	runBlockedRebalance(t, false, func(c *testCluster, target *testWorker) { c.refuseAllExtents(target, time.Minute) })
+	runBlockedRebalance(t, true, func(c *testCluster, target *testWorker) { c.refuseAllExtents(target, 2*time.Minute) })
+}
+
 func TestRebalanceEndsAfterATargetLosesItsSpace(t *testing.T) {
-	runBlockedRebalance(t, func(c *testCluster, target *testWorker) {
+	runBlockedRebalance(t, true, func(c *testCluster, target *testWorker) {
 		c.update(func() { target.health.Disk = catalog.DiskSpace{FreeBytes: 1_000, TotalBytes: 1_000} })
 	})
 }

@@ -75,7 +75,7 @@ func (s *Service) repairExtents(ctx context.Context) error {
 	}
 	if plan.BlockedMoves != nil {
 		s.logger.Warn("giving up moves of a rebalance that would cost a zone or overfill a disk; run rebalance again", "extent_count", len(plan.BlockedMoves))
-		if err := s.executeOnce(ctx, &state.MoveExtents{Moves: plan.BlockedMoves}); err != nil {
+		if err := s.executeOnce(ctx, &state.MoveExtents{Moves: plan.BlockedMoves, IsAbandonment: true}); err != nil {
 			return err
 		}
 	}

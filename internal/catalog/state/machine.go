@@ -87,6 +87,8 @@ type header struct {
 	LegacyRetractionsIndexedAt catalog.Revision `cbor:"61,keyasint,omitempty"`
 	// RebalanceRequest is the revision of the RequestRebalance that awaits its plan, or 0.
 	RebalanceRequest catalog.Revision `cbor:"120,keyasint,omitempty"`
+	// AbandonedMoveCount counts the moves that were given up since the last RequestRebalance.
+	AbandonedMoveCount int `cbor:"122,keyasint,omitempty"`
 	// HasUpgradedTables is set by maybeUpgradeTables.
 	HasUpgradedTables bool `cbor:"90,keyasint,omitempty"`
 	// ConfirmedNames has, by table name, the first snapshot that catalog.ConfirmNames covers. The empty name stands for all others.
@@ -128,10 +130,12 @@ type memory struct {
 	compactable   map[*table]bool
 	isRosterStale bool
 
-	// topology, unsweptKeyCount and each table's writeLoad only guide the leader. They may differ
-	// between members, so no stored record depends on them.
+	// topology, unsweptKeyCount, blockedPlanCounts and each table's writeLoad only guide the leader.
+	// They may differ between members, so no stored record depends on them.
 	topology        *placement.Topology
 	unsweptKeyCount int
+	// blockedPlanCounts counts, by extent, the repair plans that have found its move blocked since the last RequestRebalance.
+	blockedPlanCounts map[snapshot.ExtentID]int
 }
 
 // transaction is the context of one command. The command runs at Machine.Revision.
@@ -155,6 +159,8 @@ func (m *Machine) Restore(store kv.Reader) error {
 		unflushed:     map[string]any{},
 		compactable:   map[*table]bool{},
 		topology:      new(placement.Topology),
+
+		blockedPlanCounts: map[snapshot.ExtentID]int{},
 	}
 	if err := restoreRecords(store, headerPrefix, func(stored *header) { m.header = *stored }); err != nil {
 		return err

@@ -16,7 +16,8 @@ import (
 type RequestRebalance struct{}
 
 func (*RequestRebalance) apply(tx *transaction) (any, error) {
-	tx.RebalanceRequest = tx.Revision
+	tx.RebalanceRequest, tx.AbandonedMoveCount = tx.Revision, 0
+	clear(tx.blockedPlanCounts)
 	return nil, nil
 }
 
@@ -32,11 +33,19 @@ type MoveExtents struct {
 	Moves []ExtentMove `cbor:"1,keyasint,omitempty"`
 	// FinishedRequest is the revision of the RequestRebalance whose plan ends with this command, or 0.
 	FinishedRequest catalog.Revision `cbor:"2,keyasint,omitempty"`
+	// IsAbandonment means that Moves give up moves of the last rebalance. A newer RequestRebalance voids the command.
+	IsAbandonment bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (c *MoveExtents) apply(tx *transaction) (any, error) {
+	if c.IsAbandonment && tx.IsRebalanceRequested() {
+		return nil, nil
+	}
 	for _, move := range c.Moves {
 		if e := tx.extents[move.Extent]; e != nil {
+			if c.IsAbandonment && e.hasMoveTarget() {
+				tx.AbandonedMoveCount++
+			}
 			e.Copyset = move.Copyset
 			e.IsMoving = !tx.isOnCopyset(e)
 			if tx.saveExtent(e); e.IsMoving {

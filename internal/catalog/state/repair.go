@@ -40,6 +40,11 @@ type RepairExtents struct {
 	PlannedAt catalog.Revision `cbor:"2,keyasint"`
 }
 
+// maxBlockedPlanCount is the number of plans, one a second, for which a move may be blocked before it is given up.
+// A target may lack space only until it has deleted its surplus copies, or another program its temporary files.
+// A worker reports a refusal for refusalPlanCount plans, whether or not it has regained its space.
+const maxBlockedPlanCount, refusalPlanCount = 30, 60
+
 // RepairPlan is the result of PlanRepairs.
 type RepairPlan struct {
 	// Command is nil if no copy can change now.
@@ -95,8 +100,11 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) RepairPl
 			repairs = append(repairs, ExtentRepair{Extent: e.ID, Add: repair.Add, Remove: repair.Remove})
 		case repair.LacksSpace:
 			plan.NoSpaceCount++
-		case repair.IsMoveBlocked && m.isMoveCancelable(e) && len(plan.BlockedMoves) < maxPlannedCount:
-			plan.BlockedMoves = append(plan.BlockedMoves, ExtentMove{Extent: e.ID})
+		case repair.IsMoveBlocked && m.isMoveCancelable(e):
+			m.blockedPlanCounts[e.ID]++
+			if m.isBlockedTooLong(e) && len(plan.BlockedMoves) < maxPlannedCount {
+				plan.BlockedMoves = append(plan.BlockedMoves, ExtentMove{Extent: e.ID})
+			}
 		}
 	}
 	if repairs != nil {
@@ -117,6 +125,14 @@ func (m *Machine) newPlanner(states []placement.CopyVerificationState) (_ *place
 func (m *Machine) isMoveCancelable(e *extent) bool {
 	_, isMeasured := m.copySizes[e.ID]
 	return isMeasured && e.hasMoveTarget() && !m.IsRebalanceRequested()
+}
+
+func (m *Machine) isBlockedTooLong(e *extent) bool {
+	maxCount := maxBlockedPlanCount
+	if len(m.copyRefusals[e.ID]) > 0 {
+		maxCount += refusalPlanCount
+	}
+	return m.blockedPlanCounts[e.ID] > maxCount
 }
 
 // describeForPlan reuses buffer for the copies. The extent is recent if it has a record from recentSince on.

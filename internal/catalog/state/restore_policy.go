@@ -97,6 +97,7 @@ var policiesByHeaderField = map[string]restorePolicy{
 	"HadNoLegacyIDOffset":   keepTarget,
 	"ColumnsSkippedAt":      keepTarget,
 	"RebalanceRequest":      keepTarget,
+	"AbandonedMoveCount":    keepTarget,
 
 	"MinExtent":           dropBoth,
 	"SweepCursor":         dropBoth,

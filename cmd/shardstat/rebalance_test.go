@@ -1,0 +1,24 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRebalanceFailsIfItHasGivenUpMoves(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = io.WriteString(writer, `{"abandoned_moves": 90}`)
+	}))
+	defer server.Close()
+	command := newRebalanceCommand()
+	command.SetArgs([]string{"--server", server.URL})
+	command.SetOut(io.Discard)
+	command.SetErr(io.Discard)
+	require.ErrorContains(t, command.ExecuteContext(t.Context()), "given up 90 moves")
+}
