@@ -17,10 +17,10 @@ type unknownOutcomeError struct{ error }
 
 func (e unknownOutcomeError) Unwrap() []error { return []error{e.error, ErrUnknownOutcome} }
 
-// retryChange is retry for attempts that share a request ID. A final reply then is the outcome of all of them.
-func (c *Client) retryChange(ctx context.Context, attempt func(server string) error) error {
+// retryChange is retry for attempts that share a request ID or a batch's identity. A final reply then is the outcome of all of them.
+func (c *Client) retryChange(ctx context.Context, isRetryable func(error) bool, attempt func(server string) error) error {
 	hasOpenAttempt := false
-	err := c.retry(ctx, isRetryableQueryError, func(server string) error {
+	err := c.retry(ctx, isRetryable, func(server string) error {
 		err := attempt(server)
 		hasOpenAttempt = hasOpenAttempt || err != nil && !isRefusedAttempt(err) && !isFinalReply(err)
 		return err

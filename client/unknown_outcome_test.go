@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -51,6 +52,7 @@ func TestCallWithoutAFinalReplyHasAnUnknownOutcome(t *testing.T) {
 			var attemptCount atomic.Int64
 			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				if request.Method == http.MethodPost {
+					_, _ = io.Copy(io.Discard, request.Body)
 					test.replies[min(int(attemptCount.Add(1)), len(test.replies))-1](writer, cancel)
 				}
 			}))
@@ -64,6 +66,13 @@ func TestCallWithoutAFinalReplyHasAnUnknownOutcome(t *testing.T) {
 			_, err = api.Query(ctx, QueryRequest{SQL: "INSERT INTO prices VALUES (1)"})
 			require.Error(t, err)
 			require.Equal(t, test.isUnknown, errors.Is(err, ErrUnknownOutcome), "error: %v", err)
+
+			if ctx.Err() == nil {
+				attemptCount.Store(0)
+				_, err = api.WriteBatch(ctx, BatchRequest{Table: "prices", ContentType: ContentTypeCSV, Body: []byte("usd\n1\n")})
+				require.Error(t, err)
+				require.Equal(t, test.isUnknown, errors.Is(err, ErrUnknownOutcome), "error of a batch: %v", err)
+			}
 		})
 	}
 }
