@@ -90,7 +90,7 @@ func mergeSets(a, b []string) []string {
 func mergeDepartures(a, b []logposition.Departure) []logposition.Departure {
 	merged := slices.Concat(a, b)
 	slices.SortFunc(merged, func(x, y logposition.Departure) int {
-		return cmp.Or(strings.Compare(x.Address, y.Address), y.LogEnd.Compare(x.LogEnd))
+		return cmp.Or(strings.Compare(x.Address, y.Address), cmp.Compare(y.Epoch, x.Epoch), y.LogEnd.Compare(x.LogEnd))
 	})
 	return slices.CompactFunc(merged, func(x, y logposition.Departure) bool { return x.Address == y.Address })
 }
@@ -133,7 +133,8 @@ func (t addressTable) planMove(r report, calledAddress string) addressEntry {
 	}
 	for _, address := range previous.listCurrentAddresses() {
 		if previous.Epoch > 0 && !moved.isCurrentAddress(address) {
-			moved.Departures = append(moved.Departures, logposition.Departure{Address: address, LogEnd: newLogPosition(r.Identity, r.Last)})
+			departure := logposition.Departure{Address: address, LogEnd: newLogPosition(r.Identity, r.Last), Epoch: moved.Epoch}
+			moved.Departures = append(moved.Departures, departure)
 		}
 	}
 	return moved

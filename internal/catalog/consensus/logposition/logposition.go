@@ -23,6 +23,8 @@ type Departure struct {
 	Address string
 	// LogEnd is the end of the log with which the coordinator has started at its next address.
 	LogEnd Position
+	// Epoch is that of the coordinator's next address. It orders its departures from one address.
+	Epoch uint64
 }
 
 // Observation is a committed Position that a worker has seen, and the addresses that its coordinators had then.
