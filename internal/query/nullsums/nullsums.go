@@ -83,7 +83,8 @@ func Find(ctx context.Context, cluster Cluster, query Query) ([]Result, error) {
 		requests[group].Group = group
 	}
 	// The first page usually has K keys if NULL sums are common. Each task lists at least that many, since all may have the same ones.
-	size := 2*query.K + firstPageMargin
+	firstSize := 2*query.K + firstPageMargin
+	size := firstSize
 	taskSize := min(size, size/query.TaskCount+query.K+1)
 	for remainingCount := minPageCount + query.ExchangeRoundCount/exchangeRoundsPerPage; remainingCount > 0 && len(requests) > 0; remainingCount-- {
 		for index := range requests {
@@ -93,6 +94,7 @@ func Find(ctx context.Context, cluster Cluster, query Query) ([]Result, error) {
 		if err != nil {
 			return nil, err
 		}
+		candidateCount := countKeys(pages)
 		if err := query.removeKeysWithValues(ctx, cluster, requests, pages); err != nil {
 			return nil, err
 		}
@@ -102,10 +104,21 @@ func Find(ctx context.Context, cluster Cluster, query Query) ([]Result, error) {
 			result.IsComplete = !page.End.Valid || !query.KeepsTies && len(result.Keys) >= query.K
 		}
 		requests = slices.DeleteFunc(requests, func(request PageRequest) bool { return results[request.Group].IsComplete })
+		// With ties, common NULL sums are a large result, for which an exchange costs less than further pages.
+		if query.KeepsTies && size > firstSize && countKeys(pages) > candidateCount/2 {
+			break
+		}
 		size = max(size, min(pageGrowth*taskSize*query.TaskCount, query.MaxKeyCount/max(len(requests), 1)))
 		taskSize = min(size, size/query.TaskCount+query.K+1)
 	}
 	return results, nil
+}
+
+func countKeys(pages []Page) (keyCount int) {
+	for _, page := range pages {
+		keyCount += len(page.Keys)
+	}
+	return keyCount
 }
 
 // removeKeysWithValues leaves only the keys with NULL sums in pages. One value refutes a candidate, and each task that has one
