@@ -18,6 +18,14 @@ type Table struct {
 	// Epoch changes whenever the catalog may have lost commits, as in a restore, and when a coordinator first leads after its start.
 	// It is 0 in a TableList, and for a restricted token.
 	Epoch uint64 `json:"epoch,omitempty,string"`
+	// LastRestore is nil if release 0.5.0 or later has not restored the catalog, in a TableList, and for a restricted token.
+	LastRestore *RestoreTimes `json:"last_restore,omitempty"`
+}
+
+// RestoreTimes bounds the commits that a restore may have lost.
+type RestoreTimes struct {
+	BackupTime time.Time `json:"backup_time"`
+	Time       time.Time `json:"time"`
 }
 
 // TableList is the body of GET /v1/tables.

@@ -337,4 +337,7 @@ func (tx *transaction) continueTime(source *header) {
 	tx.now, tx.TimeSteps = now, source.TimeSteps
 	tx.addTimeStep(source.Time, now)
 	tx.setTimeConfirmed(isConfirmed)
+	if tx.version >= version5 {
+		tx.LastRestore = &catalog.RestoreTimes{BackupTime: source.Time, Time: now}
+	}
 }

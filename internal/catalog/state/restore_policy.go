@@ -113,6 +113,7 @@ var policiesByHeaderField = map[string]restorePolicy{
 	"LegacySchemaRevision":    renewFromBoth,
 	"LastSnapshot":            renewFromBoth,
 	"LastEpoch":               renewFromBoth,
+	"LastRestore":             renewFromBoth,
 	"NextTable":               renewFromBoth,
 	"NextExtent":              renewFromBoth,
 	"RestoredExtentEnd":       renewFromBoth,

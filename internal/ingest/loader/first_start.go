@@ -72,6 +72,9 @@ func (f *follower) createStartMark(ctx context.Context) (*startMark, error) {
 		return nil, err
 	}
 	f.recordExistingFiles(&start, rotatedFiles, slices.Concat(rotatedFiles, liveFiles), legacy.startTime)
+	if start.Omission, err = f.describeOmission(ctx, &start, rotatedFiles); err != nil {
+		return nil, err
+	}
 	stored, err := f.config.Cluster.CreateFollowerMark(ctx, f.getMarkID("start", f.log.origin), encodeMark(&start))
 	if err != nil {
 		return nil, err

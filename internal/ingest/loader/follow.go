@@ -63,6 +63,8 @@ type follower struct {
 	countedRangesByLoad map[countedLoad]*countedRanges
 	// pollCount includes the current poll. deniedScanCount is the number of consecutive scans that could not open a file.
 	pollCount, deniedScanCount int
+	// isOmissionReviewed is set if the last reviewOmission has read the table.
+	isOmissionReviewed bool
 	// hasReportedTruncation is set after the first notice about copytruncate.
 	hasReportedTruncation bool
 }
@@ -178,7 +180,7 @@ func (f *follower) poll(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	for _, step := range []func(context.Context) error{f.reviewTrackedFiles, f.reviewDoubtfulFiles, f.storeGaps, f.finishRollback, f.storeMark} {
+	for _, step := range []func(context.Context) error{f.reviewTrackedFiles, f.reviewDoubtfulFiles, f.reviewOmission, f.storeGaps, f.finishRollback, f.storeMark} {
 		if err := step(ctx); err != nil {
 			return err
 		}

@@ -23,6 +23,8 @@ type startMark struct {
 	OmittedHashes []string `json:"omitted,omitempty"`
 	// OmittedBefore is a modification time, in Unix nanoseconds, that stands for the omitted files beyond maxSearchFiles.
 	OmittedBefore int64 `json:"omitted_before,omitempty"`
+	// Omission is nil if no omitted file lacks a load, and in the marks of releases before 0.5.0.
+	Omission *omission `json:"omission,omitempty"`
 	// BacklogHashes has the hash of head.firstRow for each file of the log.
 	BacklogHashes []string `json:"backlog,omitempty"`
 }
