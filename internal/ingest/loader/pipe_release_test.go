@@ -37,12 +37,16 @@ type releasingPipe struct {
 func startReleasingPipe(t *testing.T, nodes *testCluster) *releasingPipe {
 	pipe := &releasingPipe{scriptRunner: &scriptRunner{fixture: newFixture(t, nodes)}}
 	pipe.runLine("sql CREATE TABLE TABLE_NAME (customer text, response_bytes bigint)")
-	temporary, err := os.Create(filepath.Join(t.TempDir(), "pipe"))
-	require.NoError(t, err)
-	pipe.load = pipe.newLoader(Config{ChunkBytes: testPipeChunkBytes}).newFileLoad(&input{name: standardInputName, file: temporary, copyDone: make(chan struct{})})
-	t.Cleanup(pipe.load.file.close)
-	pipe.load.isFollowed, pipe.load.pipeTailBytes = true, testPipeTailBytes
+	pipe.openPipe()
 	return pipe
+}
+
+func (p *releasingPipe) openPipe() {
+	temporary, err := os.Create(filepath.Join(p.t.TempDir(), "pipe"))
+	require.NoError(p.t, err)
+	p.load = p.newLoader(Config{ChunkBytes: testPipeChunkBytes}).newFileLoad(&input{name: standardInputName, file: temporary, copyDone: make(chan struct{})})
+	p.t.Cleanup(p.load.file.close)
+	p.load.isFollowed, p.load.pipeTailBytes = true, testPipeTailBytes
 }
 
 func (p *releasingPipe) storeText(text string) error {

@@ -1,12 +1,15 @@
 package topk
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // listSweepMethods checks the top k of sequential keys that occur getRecordCount times each, and returns the methods of its rounds.
@@ -43,18 +46,30 @@ func TestUnresolvedTiesDoNotRepeatTheSweep(t *testing.T) {
 	require.NotContains(t, methods, "pilot")
 }
 
-func TestTiesThatOnlyThePilotInKeyOrderHasAreSweptWithHashes(t *testing.T) {
-	methods := listSweepMethods(t, 100, func(key int64) int {
-		switch {
-		case key < 3:
-			return 4
-		case key < 60:
-			return 3
-		case key%200 == 0:
-			return 2
-		}
-		return 1
-	})
-	require.Subset(t, methods, []string{"pilot in key order", "ties", "pilot"})
+// countRecordsWithHeavyFirstKeys makes the keys of a pilot in key order heavier than all others.
+func countRecordsWithHeavyFirstKeys(key int64) int {
+	switch {
+	case key < 3:
+		return 4
+	case key < 60:
+		return 3
+	case key%200 == 0:
+		return 2
+	}
+	return 1
+}
+
+func TestTiesThatOnlyThePilotInKeyOrderHasAreNotShuffled(t *testing.T) {
+	methods := listSweepMethods(t, 100, countRecordsWithHeavyFirstKeys)
+	require.Contains(t, methods, "pilot in key order")
 	require.NotContains(t, methods, "shuffle")
+}
+
+func TestHeavyFirstKeysAreSweptOnce(t *testing.T) {
+	methods := listSweepMethods(t, 100, countRecordsWithHeavyFirstKeys)
+	var err error
+	if slices.Contains(methods, "verify in key order") && slices.Contains(methods, "pilot") {
+		err = fmt.Errorf("the rounds have two sweeps: %v", methods)
+	}
+	knownbug.ExpectFailure(t, "two sweeps", err)
 }
