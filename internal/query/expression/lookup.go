@@ -130,7 +130,7 @@ func compileLookup(call *Node, operands []evaluator, meter *workMeter) (evaluato
 	}
 	list := NewList(encoded)
 	if call.Function != GetElement {
-		return compileCall(newKeyFinder(call, list), false, operands, meter), nil
+		return compileCall(call, newKeyFinder(call, list), false, operands, meter), nil
 	}
 	return func(row []Datum) (Datum, error) {
 		index, err := operands[0](row)

@@ -3,9 +3,11 @@ package expression
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -16,6 +18,7 @@ type evaluator func(row []Datum) (Datum, error)
 type Program struct {
 	root     *Node
 	evaluate evaluator
+	meter    *workMeter
 	inputs   []*Node
 	row      []Datum
 }
@@ -25,9 +28,11 @@ type Program struct {
 func Compile(node *Node) (*Program, error) { return CompileContext(context.Background(), node) }
 
 // CompileContext is Compile for a Program that fails soon after ctx is done, also within one evaluation.
+// An evaluation also fails if the reservation of ctx refuses its long text arguments, which is no property of the row.
 func CompileContext(ctx context.Context, node *Node) (*Program, error) {
-	evaluate, err := compileNode(node, &workMeter{ctx: ctx})
-	program := &Program{root: node, evaluate: evaluate, inputs: node.ListInputs()}
+	meter := &workMeter{ctx: ctx}
+	evaluate, err := compileNode(node, meter)
+	program := &Program{root: node, evaluate: evaluate, meter: meter, inputs: node.ListInputs()}
 	rowLength := 0
 	for _, input := range program.inputs {
 		rowLength = max(rowLength, input.Input)
@@ -38,7 +43,11 @@ func CompileContext(ctx context.Context, node *Node) (*Program, error) {
 
 // Evaluate returns the value of the expression, where Input n is row[n-1]. The
 // result's Text may share memory with a Text of row. The Program keeps none of them.
-func (p *Program) Evaluate(row []Datum) (Datum, error) { return p.evaluate(row) }
+func (p *Program) Evaluate(row []Datum) (Datum, error) {
+	result, err := p.evaluate(row)
+	p.meter.releaseArguments()
+	return result, err
+}
 
 // EvaluateRow is Evaluate for a row of cells.
 func (p *Program) EvaluateRow(row []value.Value) (value.Value, error) {
@@ -48,7 +57,7 @@ func (p *Program) EvaluateRow(row []value.Value) (value.Value, error) {
 	for _, input := range p.inputs {
 		p.row[input.Input-1] = NewDatum(input.Type, row[input.Input-1])
 	}
-	result, err := p.evaluate(p.row)
+	result, err := p.Evaluate(p.row)
 	return result.ToValue(p.root.Type), err
 }
 
@@ -108,19 +117,26 @@ func compileNode(node *Node, meter *workMeter) (evaluator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("compile %s: %w", node.Function, err)
 	}
-	return compileCall(instantiateWithCacheLimit(definition, callSite{node, zone, meter}), definition.traits&acceptsNull != 0, operands, meter), nil
+	return compileCall(node, instantiateWithCacheLimit(definition, callSite{node, zone, meter}), definition.traits&acceptsNull != 0, operands, meter), nil
 }
 
 // compileCall evaluates every operand, as PostgreSQL does even after one that is NULL.
-func compileCall(implement implementation, acceptsNull bool, operands []evaluator, meter *workMeter) evaluator {
-	arguments := make([]Datum, len(operands))
+func compileCall(node *Node, implement implementation, acceptsNull bool, operands []evaluator, meter *workMeter) evaluator {
+	arguments, areComputed := make([]Datum, len(operands)), make([]bool, len(operands))
+	for index, operand := range node.Operands {
+		areComputed[index] = len(operand.TrimRelabeling().Operands) > 0
+	}
 	return func(row []Datum) (result Datum, err error) {
-		hasNull, outerBytes := false, meter.argumentBytes
+		hasNull, outerBytes, outerComputedBytes := false, meter.argumentBytes, meter.computedBytes
 		for index := 0; index < len(operands) && err == nil; index++ {
 			if arguments[index], err = operands[index](row); err == nil {
-				hasNull, err = hasNull || !arguments[index].Valid, meter.addArgument(arguments[index])
+				hasNull, err = hasNull || !arguments[index].Valid, meter.addArgument(arguments[index], areComputed[index])
+			}
+			if meter.computedBytes > MaxTextBytes && err == nil {
+				err = meter.coverArguments()
 			}
 		}
+		meter.computedBytes = outerComputedBytes
 		textBytes := meter.argumentBytes - outerBytes
 		if meter.argumentBytes = outerBytes; err == nil && (acceptsNull || !hasNull) && meter.addSteps(stepsPerCall+textBytes) {
 			result, err = implement(arguments)
@@ -204,6 +220,9 @@ func compileIsolate(evaluate evaluator, meter *workMeter) evaluator {
 
 // isValueError reports whether the row alone causes err, so that every Program of the same expression repeats it.
 func isValueError(err error) bool {
+	if _, isOfNode := errors.AsType[*memory.LimitError](err); isOfNode {
+		return false
+	}
 	code := errcode.Get(err)
 	return code == errcode.InvalidInput || code == errcode.Unsupported || code == errcode.TooLarge
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -32,6 +33,9 @@ type workMeter struct {
 	err       error
 	// argumentBytes is the size of the texts that unfinished calls hold.
 	argumentBytes int
+	// computedBytes omits those that are inputs or constants. argumentMemory, if set, covers its peak beyond MaxTextBytes during one evaluation.
+	computedBytes  int
+	argumentMemory *memory.Allowance
 	// cachedBytes estimates the caches of all calls. lastAutomatonBytes is set by the running call, if that matches a regular expression.
 	cachedBytes, lastAutomatonBytes int
 	// lowercaseText is the buffer of lowerInScratch, which thousands of patterns can share.
@@ -39,11 +43,30 @@ type workMeter struct {
 }
 
 // addArgument counts at most MaxTextBytes, because a longer text is not one that the evaluation has allocated.
-func (m *workMeter) addArgument(argument Datum) error {
-	if m.argumentBytes += min(len(argument.Text), MaxTextBytes); m.argumentBytes > maxArgumentBytes {
+func (m *workMeter) addArgument(argument Datum, isComputed bool) error {
+	byteCount := min(len(argument.Text), MaxTextBytes)
+	if m.argumentBytes += byteCount; isComputed {
+		m.computedBytes += byteCount
+	}
+	if m.argumentBytes > maxArgumentBytes {
 		return errArgumentsTooLarge
 	}
 	return nil
+}
+
+// coverArguments requires that computedBytes exceeds MaxTextBytes.
+func (m *workMeter) coverArguments() error {
+	if m.argumentMemory == nil {
+		m.argumentMemory = memory.NewAllowance(m.ctx)
+	}
+	return m.argumentMemory.Cover(int64(m.computedBytes - MaxTextBytes))
+}
+
+func (m *workMeter) releaseArguments() {
+	if m.argumentMemory != nil {
+		m.argumentMemory.Release()
+		m.argumentMemory = nil
+	}
 }
 
 // addSteps counts work, in units of about one byte of text. It reports whether the evaluation may continue.

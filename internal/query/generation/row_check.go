@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -56,7 +57,8 @@ func compileColumn(ctx context.Context, table *schema.Table, column schema.Colum
 	}
 	checked := &checkedColumn{name: column.Name}
 	checked.result = batch.Batch{RowCount: 1, Vectors: []batch.Vector{{Column: column.ID, Type: column.Type.GetStorageType()}}}
-	if checked.program, err = expression.CompileContext(ctx, node); err != nil {
+	// An error is attributed to the record, so it must not depend on the free memory.
+	if checked.program, err = expression.CompileContext(memory.WithReservation(ctx, nil), node); err != nil {
 		return nil
 	}
 	for _, vector := range vectors {

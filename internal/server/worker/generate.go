@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/batch"
@@ -94,7 +95,7 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 	if err != nil {
 		return vector, fmt.Errorf("%w: %w", errInvalidGeneration, err)
 	}
-	program, err := expression.CompileContext(ctx, node)
+	program, err := expression.CompileContext(memory.WithReservation(ctx, nil), node) // An error is attributed to the record.
 	if err != nil {
 		return vector, err
 	}
