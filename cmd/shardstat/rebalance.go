@@ -30,16 +30,19 @@ func newRebalanceCommand() *cobra.Command {
 		if err := cluster.Rebalance(command.Context()); err != nil || *isDetached {
 			return err
 		}
-		errInterrupted := errors.New("stopped waiting; the rebalance continues, and 'shardstat status' shows its progress")
-		if err := waitForProgress(command, cluster, describeRebalance, errInterrupted); err != nil {
-			return err
-		}
-		if clock.Sleep(command.Context(), diskReportDelay) != nil {
-			return errInterrupted
-		}
-		status, err := cluster.GetStatus(command.Context())
+		status, err := waitForRebalance(command, cluster)
 		if err != nil {
 			return err
+		}
+		// A second plan knows the new zones and disks. It is the last, because it may choose the same moves again.
+		if status.AbandonedMoves > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "rebalancing: %d moves were given up; planning again\n", status.AbandonedMoves)
+			if err := cluster.Rebalance(command.Context()); err != nil {
+				return err
+			}
+			if status, err = waitForRebalance(command, cluster); err != nil {
+				return err
+			}
 		}
 		if description := describeAbandonedMoves(status); description != "" {
 			return errors.New(description)
@@ -48,6 +51,18 @@ func newRebalanceCommand() *cobra.Command {
 		return err
 	})
 	return command
+}
+
+// waitForRebalance returns a status in which the disks reflect the last move.
+func waitForRebalance(command *cobra.Command, cluster *client.Client) (*client.Status, error) {
+	errInterrupted := errors.New("stopped waiting; the rebalance continues, and 'shardstat status' shows its progress")
+	if err := waitForProgress(command, cluster, describeRebalance, errInterrupted); err != nil {
+		return nil, err
+	}
+	if clock.Sleep(command.Context(), diskReportDelay) != nil {
+		return nil, errInterrupted
+	}
+	return cluster.GetStatus(command.Context())
 }
 
 // waitForProgress polls the status until describe returns no text, and prints each text that differs from the last.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +12,11 @@ import (
 
 func TestRebalanceFailsIfItHasGivenUpMoves(t *testing.T) {
 	t.Parallel()
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	var planCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			planCount.Add(1)
+		}
 		writer.Header().Set("Content-Type", "application/json")
 		_, _ = io.WriteString(writer, `{"abandoned_moves": 90}`)
 	}))
@@ -21,4 +26,5 @@ func TestRebalanceFailsIfItHasGivenUpMoves(t *testing.T) {
 	command.SetOut(io.Discard)
 	command.SetErr(io.Discard)
 	require.ErrorContains(t, command.ExecuteContext(t.Context()), "given up 90 moves")
+	require.EqualValues(t, 2, planCount.Load())
 }
