@@ -6,6 +6,7 @@
 - **Fix:** The process keeps the term and the last position of its log, and skips the restart rule if the directory has the same. A failed checkpoint no longer skips the last write of the log.
   Being "at least as fresh" was rejected: an outdated log can end in a later term, and the leader would commit its wrong entries by their index.
 - **Same fault, two more outages:** A leader with a hung call campaigned as soon as it rejoined, so it won against a single follower and stopped again, without end; it now only votes for 3 s.
-  A single coordinator stopped for the hung removal of an obsolete table, which delays no statement; it now only logs that. Pebble queues 1,000 batches of removals, and then blocks the checkpoints.
+  A single coordinator stopped for the hung removal of an obsolete table, which delays no statement; it now only logs that.
+  Ignoring only the removal passed its unit test and changed nothing on FUSE: the removal holds the directory's lock, so the next checkpoint hangs too. That is now tolerated while the removal hangs.
 - **Test:** `TestMemberResumesAfterAFailedReadWhileAnotherIsDown` and its neighbors, `TestRandomReadFailuresKeepEveryAcknowledgedCommandOnce`, `TestLeaderWithAHungCallLetsTheOnlyFollowerLead`, `TestSingleMemberStopsForAHungCallUnlessThatIsACleanup`.
-- **Cost:** None. The restart rule also rewrote the log.
+- **Cost:** A single coordinator makes no checkpoint during a hung removal, so its log grows in memory, as in 0.4.0.

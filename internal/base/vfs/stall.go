@@ -21,8 +21,8 @@ type Call struct {
 	ByteCount int64
 	// IsRead marks the calls that a reader of the file Name makes. IsForeground marks those that a query may wait for.
 	IsRead, IsForeground bool
-	// IsCleanup marks the removal of an obsolete file, for which no read or write waits.
-	IsCleanup bool
+	// IsBackground marks the calls for which no statement waits. IsCleanup marks those of them that remove an obsolete file.
+	IsBackground, IsCleanup bool
 }
 
 // PendingCall is a Call that has not returned.

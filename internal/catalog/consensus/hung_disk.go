@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/vfs"
@@ -68,10 +69,13 @@ func (n *Node) detectHungCalls(ctx context.Context) {
 }
 
 // findHungCall returns the oldest hung call that takes the member out of service, or nil.
-// A cleanup does so only if another member can take over, because it delays no statement.
+// A cleanup does so only if another member can take over, because it delays no statement. It holds
+// the kernel's lock of its directory, so the same applies to the background calls that hang with it.
 func (n *Node) findHungCall() *vfs.PendingCall {
-	for _, call := range n.config.Stalls.ListHungCalls() {
-		if !call.IsCleanup || len(n.configuredMembers) > 1 {
+	calls := n.config.Stalls.ListHungCalls()
+	toleratesBackgroundCalls := len(n.configuredMembers) == 1 && slices.ContainsFunc(calls, func(call *vfs.PendingCall) bool { return call.IsCleanup })
+	for _, call := range calls {
+		if !call.IsBackground || !toleratesBackgroundCalls {
 			return call
 		}
 	}

@@ -49,7 +49,7 @@ func TestLeaderWithAHungCallLetsTheOnlyFollowerLead(t *testing.T) {
 		c.checkConvergence()
 		leader, followers := c.waitForLeader()
 		c.crash(followers[1])
-		defer leader.node.config.Stalls.BeginCall(vfs.Call{Operation: "removal", Name: "000007.sst", IsCleanup: true}).End()
+		defer leader.node.config.Stalls.BeginCall(vfs.Call{Operation: "removal", Name: "000007.sst", IsBackground: true, IsCleanup: true}).End()
 		time.Sleep(2 * diskTimeoutSeconds * time.Second)
 		require.Equal(c.t, Recovering, leader.node.GetStatus().Role)
 		require.Equal(c.t, Leader, followers[0].node.GetStatus().Role)
@@ -58,16 +58,25 @@ func TestLeaderWithAHungCallLetsTheOnlyFollowerLead(t *testing.T) {
 }
 
 func TestSingleMemberStopsForAHungCallUnlessThatIsACleanup(t *testing.T) {
-	runInitializedCluster(t, 1, func(c *testCluster) {
-		node := c.members[0].node
-		defer node.config.Stalls.BeginCall(vfs.Call{Operation: "removal", Name: "000007.sst", IsCleanup: true}).End()
-		time.Sleep(2 * diskTimeoutSeconds * time.Second)
-		require.Equal(c.t, Leader, node.GetStatus().Role)
-		c.commitCommands(3)
-
-		defer node.config.Stalls.BeginCall(vfs.Call{Operation: "fsync", Name: "000008.sst"}).End()
-		time.Sleep(2 * diskTimeoutSeconds * time.Second)
-		require.Equal(c.t, Recovering, node.GetStatus().Role)
-		require.Contains(c.t, node.GetStatus().Reason, "000008.sst")
-	})
+	removal := vfs.Call{Operation: "removal", Name: "000007.sst", IsBackground: true, IsCleanup: true}
+	checkpointSync, logSync := vfs.Call{Operation: "fsync", Name: "state", IsBackground: true}, vfs.Call{Operation: "fsync", Name: "log"}
+	for _, test := range []struct {
+		hungCalls    []vfs.Call
+		expectedRole Role
+	}{
+		{[]vfs.Call{removal}, Leader},
+		{[]vfs.Call{removal, checkpointSync}, Leader},
+		{[]vfs.Call{removal, logSync}, Recovering},
+		{[]vfs.Call{checkpointSync}, Recovering},
+	} {
+		runInitializedCluster(t, 1, func(c *testCluster) {
+			node := c.members[0].node
+			for _, call := range test.hungCalls {
+				c.t.Cleanup(node.config.Stalls.BeginCall(call).End)
+			}
+			time.Sleep(2 * diskTimeoutSeconds * time.Second)
+			require.Equal(c.t, test.expectedRole, node.GetStatus().Role, test.hungCalls)
+			require.Equal(c.t, test.expectedRole == Leader, node.WaitForBarrier(c.t.Context()) == nil, test.hungCalls)
+		})
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"strings"
 	"syscall"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
@@ -22,8 +21,9 @@ type monitoredFS struct {
 	failure *firstFailure
 }
 
+// beginCall marks all but reads as background calls, because only checkpoints and compactions write the state.
 func (f *monitoredFS) beginCall(operation, name string) *vfs.PendingCall {
-	return f.stalls.BeginCall(vfs.Call{Operation: operation, Name: name})
+	return f.stalls.BeginCall(vfs.Call{Operation: operation, Name: name, IsBackground: operation != "read"})
 }
 
 // failRead returns an error that classifyReadError takes for no statement about the stored data.
@@ -92,9 +92,8 @@ func (f *monitoredFS) OpenDir(name string) (pebblevfs.File, error) {
 	return f.wrapFile(name, file, err)
 }
 
-// Remove is called for obsolete tables by a goroutine of Pebble that does nothing else.
 func (f *monitoredFS) Remove(name string) error {
-	defer f.stalls.BeginCall(vfs.Call{Operation: "removal", Name: name, IsCleanup: strings.HasSuffix(name, ".sst")}).End()
+	defer f.stalls.BeginCall(vfs.Call{Operation: "removal", Name: name, IsBackground: true, IsCleanup: true}).End()
 	return f.FS.Remove(name)
 }
 
