@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
 )
 
 // failingTransport fails every call with err, after its connection has received bytesPerCall.
@@ -81,4 +83,57 @@ func TestLeaderStaysUnlessAFollowerReachesTwiceAsManyWorkers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// dropCalls drops the requests, but not the replies, for which isBlocked(caller, callee) is true.
+func (c *testCluster) dropCalls(isBlocked func(caller, callee string) bool) {
+	c.Network.SetFilter(func(message simnet.Message) simnet.Verdict {
+		return simnet.Verdict{Drop: !message.IsReply && isBlocked(message.From, message.To)}
+	})
+}
+
+func isWorkerToCoordinator(caller, callee string) bool {
+	return strings.HasPrefix(caller, "w") && !strings.HasPrefix(callee, "w")
+}
+
+func TestLeaderStaysIfNoWorkerCanCallAFollower(t *testing.T) {
+	runCluster(t, 1, 4, func(c *testCluster) {
+		leader := c.findCoordinator(consensus.Leader)
+		term := leader.node.GetStatus().Term
+		c.dropCalls(func(caller, callee string) bool {
+			return isWorkerToCoordinator(caller, callee) && callee != leader.name
+		})
+		c.cutOffWorkers(leader.name, 2)
+		time.Sleep(time.Minute)
+		require.Equal(c.t, term, leader.node.GetStatus().Term)
+		c.workers[0].writeExtent()
+	})
+}
+
+func TestLeaderResignsAlthoughSomeWorkersCanCallNoCoordinator(t *testing.T) {
+	runCluster(t, 1, 4, func(c *testCluster) {
+		leaderName := c.findCoordinator(consensus.Leader).name
+		c.dropCalls(func(caller, callee string) bool {
+			return isWorkerToCoordinator(caller, callee) && (callee == leaderName || caller >= "w2")
+		})
+		time.Sleep(time.Minute)
+		require.NotEqual(c.t, leaderName, c.findCoordinator(consensus.Leader).name)
+		c.workers[0].writeExtent()
+	})
+}
+
+func TestLeaderStaysIfFewerWorkersCanCallAFollower(t *testing.T) {
+	runCluster(t, 1, 5, func(c *testCluster) {
+		leader := c.findCoordinator(consensus.Leader)
+		term := leader.node.GetStatus().Term
+		c.dropCalls(func(caller, callee string) bool {
+			if callee == leader.name {
+				return isWorkerToCoordinator(caller, callee) && caller >= "w2"
+			}
+			return isWorkerToCoordinator(caller, callee) && caller != "w2"
+		})
+		time.Sleep(2 * time.Minute)
+		require.Equal(c.t, term, leader.node.GetStatus().Term)
+		c.workers[0].writeExtent()
+	})
 }
