@@ -64,18 +64,22 @@ func (s *accessLogSplitter) hasFieldsInUser() bool {
 			return s.isDetected && startsWithDash && s.mayHaveShiftedFields()
 		}
 	}
-	return startsWithDash || bytes.HasSuffix(user, []byte(" -")) || bytes.Contains(user, []byte(" - "))
+	return startsWithDash || hasDashAfterFirstWord(user)
 }
 
 // mayHaveShiftedFields reports whether a user name that begins with "- " may be the server's text: the client could be a host,
-// or the name could end with the fields of a second record. That counts if it has a colon, or if a field of the first would be stored.
+// or the name could end with the ident and the user of a second record, whose acceptance would skip the first.
 func (s *accessLogSplitter) mayHaveShiftedFields() bool {
 	client, user := s.cells[s.userIndex-1], s.cells[s.userIndex].text
 	if client.kind == nullCell || virtualHostPattern.Match(client.text) {
 		return true
 	}
-	hasSecondIdent := bytes.Contains(user[len("- "):], []byte(" - "))
-	return hasSecondIdent && (bytes.IndexByte(user, ':') >= 0 || slices.Contains(s.isStored[:s.userIndex+1], true))
+	return hasDashAfterFirstWord(user)
+}
+
+// hasDashAfterFirstWord reports whether a word of text other than the first is "-".
+func hasDashAfterFirstWord(text []byte) bool {
+	return bytes.HasSuffix(text, []byte(" -")) || bytes.Contains(text, []byte(" - "))
 }
 
 // hasServerTextInUser applies rule 3. It is false if only fields after the user name are stored, since those are all of the second record.

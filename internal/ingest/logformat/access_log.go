@@ -267,10 +267,6 @@ func (s *accessLogSyntax) newHeaderRule() headerRule {
 		// A client could imitate a header, whose removal would move the other fields.
 		return skipNoHeader
 	}
-	if len(s.layout.prefix) == 0 && first.name == "host" && !s.isBody && !s.startsWithHeader {
-		// A client can send a host that begins like a priority. A host has no space, so it cannot imitate a whole header.
-		return func(_ []byte, opened envelope) (bool, error) { return opened.kind != incompleteHeader, nil }
-	}
 	if len(s.layout.prefix) == 0 && !isTime && (isKnown || first.isClientText) {
 		return skipAnyHeader
 	}
