@@ -6,5 +6,6 @@
 - **Fix:** The catalog records the times of its last restore and of that backup. The start mark records when its omitted files begin and were last renamed. If the two periods intersect, the follower lists a gap.
   A mark that was created beside the same table before the restore is known to be the first, and lists none.
   Loading the files instead was rejected, because another writer may have sent them. The modification time does not suffice, because an idle file can be stored and renamed after the backup without a write.
-- **Test:** the last three scenarios of `testdata/restore.txt`
+  The first version judged the follower's own mark before it had adopted the backup's, which listed a false gap.
+- **Test:** the last four scenarios of `testdata/restore.txt`
 - **Cost:** A log that is really first followed after such a backup has one harmless gap if its rotated files reach back before the restore. A follower that has omitted files reads its table once more every 10 s.

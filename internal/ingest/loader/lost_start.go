@@ -73,15 +73,17 @@ func (o *omission) mayHaveLostRecords(table *client.Table) bool {
 
 // reviewOmission adds a gap if the follower's first start may be the successor of one that a restore has lost.
 func (f *follower) reviewOmission(ctx context.Context) error {
-	omitted := f.log.start.Omission
-	if omitted == nil || (f.isOmissionReviewed && f.pollCount%rollbackCheckPolls != 0) {
+	if f.log.start.Omission == nil || (f.isOmissionReviewed && f.pollCount%rollbackCheckPolls != 0) {
 		return nil
 	}
 	table, err := f.config.Cluster.GetTable(ctx, f.config.Table)
+	if err == nil && f.log.start.Omission.mayHaveLostRecords(table) {
+		err = f.readStartMark(ctx) // The backup may have the mark of an earlier start.
+	}
 	if f.isOmissionReviewed = err == nil; err != nil {
 		return ctx.Err() // The table may not exist yet, or a restore is in progress. The next poll repeats the request.
 	}
-	if omitted.mayHaveLostRecords(table) {
+	if omitted := f.log.start.Omission; omitted != nil && omitted.mayHaveLostRecords(table) {
 		f.addGap(f.newGapWithoutContent(f.path, "restore", table.LastRestore.Time.UnixMicro()),
 			"the catalog was restored from a backup of %s, which has no follower of this log, and the files that were rotated since are not loaded; "+
 				"if the log was followed after that backup, ingest them without --follow; then run loads --accept", table.LastRestore.BackupTime.Format(time.RFC3339))
