@@ -32,6 +32,8 @@ and 5 or 22 s without it. The machine had a load of 60 to 330 on 32 cores. Longe
 | `TestRestoreUsesOneZone...` | 8%, without the race detector | The second restore began before a heartbeat had reported the freed disk | Wait for that |
 | `TestUrgentThrottleFillsTheLink...` | a few percent | The queue's peak was 48 to 78 ms, depending on the order in which 192 readers started; the limit is 75 | Start them in a fixed order, which gives 50 ms |
 | `TestLoadedObjectsCostOnlyTheirListing` | once, at a load of 330 | It counted the client's health probes as requests to the catalog | Omit the probes |
+| `TestBothHistoriesSurviveAFailure...` | once, as a data race | The killed process of the in-memory file system still read the sizes of files that its successor wrote | Give the successor its own inodes |
+| `TestScenarios/delete_markers` | once | SeaweedFS refused a new, unique bucket name as taken. Probably the client had repeated the request; not reproduced | Accept that error, since the next request needs the bucket |
 
 ## Wrong guesses
 

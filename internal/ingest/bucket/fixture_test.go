@@ -107,7 +107,10 @@ func (f *fixture) putObject(name, content string) minio.UploadInfo {
 
 func (f *fixture) createVersionedBucket(name string) {
 	f.bucket = name
-	require.NoError(f, f.s3Client.MakeBucket(f.Context(), name, minio.MakeBucketOptions{}))
+	// The client repeats a request after an internal error, which the server can return after it has created the bucket.
+	if err := f.s3Client.MakeBucket(f.Context(), name, minio.MakeBucketOptions{}); minio.ToErrorResponse(err).Code != "BucketAlreadyExists" {
+		require.NoError(f, err)
+	}
 	require.NoError(f, f.s3Client.EnableVersioning(f.Context(), name))
 }
 

@@ -86,9 +86,18 @@ func (m *Memory) KillProcess() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.crashed = true
-	// m no longer modifies its inodes, so the survivor can take them over.
-	survivor := NewMemory()
-	survivor.files, survivor.durableFiles = maps.Clone(m.files), maps.Clone(m.durableFiles)
+	// m no longer reads or modifies the bytes of its files, so the survivor takes them over. GetSpace still reads their sizes.
+	survivor, copies := NewMemory(), map[*inode]*inode{}
+	copyInodes := func(target, source map[string]*inode) {
+		for name, node := range source {
+			if copies[node] == nil {
+				copies[node] = new(*node)
+			}
+			target[name] = copies[node]
+		}
+	}
+	copyInodes(survivor.files, m.files)
+	copyInodes(survivor.durableFiles, m.durableFiles)
 	return survivor
 }
 
