@@ -20,7 +20,7 @@ import (
 
 func TestPatternsWhoseCodeSetsExceedTheMemoryAreMerged(t *testing.T) {
 	t.Parallel()
-	const patternCount, sliceCount, budgetBytes = 40, 16, 4 << 20
+	const patternCount, sliceCount, budgetBytes = 40, 20, 4 << 20
 	random := rand.New(rand.NewPCG(1, 0))
 	batches := []*batch.Batch{generateTermLog(random, 5000, 17_000)}
 	slice := segmenttest.Build(t, batches, segment.Options{Layout: schema.Layout{Order: schema.KeyOrder, KeyColumn: logURL.ID}}).SliceAll()
