@@ -51,7 +51,7 @@ func TestShortFaultSuite(t *testing.T) {
 func TestTableLifecyclesWithZonesAndTLS(t *testing.T) {
 	t.Parallel()
 	checkLocalHistory(t, buildPrograms(t), "-lifecycle-clients", "3", "-zones", "2", "-tls",
-		"-faults", "late-requests-follower,late-requests-leader,kill-each-zone,late-requests-worker,isolate-driver,isolate-driver")
+		"-faults", "late-requests-follower,late-requests-leader,kill-each-zone,pause-zone,late-requests-worker,isolate-driver,isolate-driver")
 }
 
 func TestThreeCopiesAndMoves(t *testing.T) {
