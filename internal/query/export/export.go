@@ -34,7 +34,7 @@ type Config struct {
 	TimeColumn schema.ColumnID
 	// PageRecords is the number of records that a page should have at most, and PageBytes the same for its CountBytes.
 	PageRecords, PageBytes int
-	// OverloadTimeout is how long a page is requested again after errcode.Overloaded.
+	// OverloadTimeout is how long a query is retried after errcode.Overloaded.
 	OverloadTimeout time.Duration
 	// RunQuery is called concurrently. It fails with errcode.TooLarge if the result exceeds a limit.
 	RunQuery func(context.Context, *plan.Query) (Page, error)

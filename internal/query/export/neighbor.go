@@ -59,7 +59,7 @@ func (e *exporter) listBoundaryRecords(ctx context.Context, p part, window *plan
 		}
 	}
 	steps := []plan.Step{{Sort: order}, {Limit: &plan.Limit{Count: records.Limit}}, {Project: cells}}
-	page, err := e.RunQuery(ctx, p.restrict(&plan.Query{Table: e.Query.Table, Derived: e.Query.Derived, Records: records, Steps: steps}))
+	page, err := e.runSplitQuery(ctx, p.restrict(&plan.Query{Table: e.Query.Table, Derived: e.Query.Derived, Records: records, Steps: steps}))
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func (p part) restrict(query *plan.Query) *plan.Query {
 
 // aggregate returns aggregates of the records of p.
 func (e *exporter) aggregate(ctx context.Context, p part, aggregates ...plan.Aggregate) ([]value.Value, error) {
-	page, err := e.RunQuery(ctx, p.restrict(&plan.Query{Table: e.Query.Table, Derived: e.Query.Derived, Aggregates: aggregates}))
+	page, err := e.runSplitQuery(ctx, p.restrict(&plan.Query{Table: e.Query.Table, Derived: e.Query.Derived, Aggregates: aggregates}))
 	if err != nil {
 		return nil, err
 	}

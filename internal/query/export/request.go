@@ -86,16 +86,39 @@ func (e *exporter) waitForFirstPage(ctx context.Context) (*pageResult, error) {
 		case <-ticker.C:
 			e.maybeReleasePrefetchedPages()
 		case <-first.done:
-			// On another node, the later pages may have taken the memory.
-			if errcode.Get(first.err) != errcode.Overloaded || !releasePages(e.queue[1:]) && time.Since(startTime) >= e.OverloadTimeout {
+			if errcode.Get(first.err) != errcode.Overloaded {
 				return &first.result, first.err
 			}
-			if err := clock.Sleep(ctx, memoryCheckInterval); err != nil {
+			if err := e.waitToRetry(ctx, startTime, first.err); err != nil {
 				return nil, err
 			}
 			releasePages(e.queue[:1])
 			e.queue[0].recordCount = 0 // It is tried again even if the pages have become smaller.
 			e.startRequests(ctx, 1)
+		}
+	}
+}
+
+// waitToRetry precedes another try of a query for the first part that has failed with overloadErr, an errcode.Overloaded.
+// It returns overloadErr if OverloadTimeout has passed since startTime, and the export holds no other page.
+func (e *exporter) waitToRetry(ctx context.Context, startTime time.Time, overloadErr error) error {
+	// On another node, the later pages may have taken the memory.
+	hasReleasedPages := releasePages(e.queue[1:])
+	if !hasReleasedPages && time.Since(startTime) >= e.OverloadTimeout {
+		return overloadErr
+	}
+	return clock.Sleep(ctx, memoryCheckInterval)
+}
+
+// runSplitQuery is RunQuery for a query that divides the first part. Like a page, it is retried after errcode.Overloaded.
+func (e *exporter) runSplitQuery(ctx context.Context, query *plan.Query) (Page, error) {
+	for startTime := time.Now(); ; {
+		page, err := e.RunQuery(ctx, query)
+		if errcode.Get(err) != errcode.Overloaded {
+			return page, err
+		}
+		if err := e.waitToRetry(ctx, startTime, err); err != nil {
+			return Page{}, err
 		}
 	}
 }
