@@ -47,7 +47,7 @@ func (a lateAnswer) isCounted() bool {
 	}
 }
 
-// ExpectLateAnswer is called by a transport for a canceled call. It closes done once it has counted the answer, or knows that none will come.
+// ExpectLateAnswer is called by a transport for a canceled call. It passes done to CountAnswer, or closes it if no answer will come.
 // expectedBytes is the size of the answer to a cancellation, which arrives unless the recipient has already sent its reply.
 func (m *Meter) ExpectLateAnswer(done <-chan struct{}, expectedBytes uint64) {
 	m.mu.Lock()
@@ -55,10 +55,22 @@ func (m *Meter) ExpectLateAnswer(done <-chan struct{}, expectedBytes uint64) {
 	m.lateAnswers = append(slices.DeleteFunc(m.lateAnswers, lateAnswer.isCounted), lateAnswer{done, expectedBytes})
 }
 
+// CountAnswer adds wireBytes to Received and closes done atomically, so that CountExpectedBytes includes a late answer exactly once. m may be nil.
+func (m *Meter) CountAnswer(done chan<- struct{}, wireBytes uint64) {
+	if m != nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.Received.Add(wireBytes)
+	}
+	close(done)
+}
+
 // CountExpectedBytes returns GetTotalBytes plus the expected size of the late answers that have not arrived.
 func (m *Meter) CountExpectedBytes() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	byteCount := m.GetTotalBytes()
-	for _, answer := range m.listLateAnswers() {
+	for _, answer := range m.lateAnswers {
 		if !answer.isCounted() {
 			byteCount += answer.expectedBytes
 		}

@@ -289,9 +289,11 @@ func TestUsuallyLateWorkerLosesItsRoleAndGetsItsDuplicateAtOnce(t *testing.T) {
 
 func TestReportedBytesIncludeTheAnswersToCanceledDuplicates(t *testing.T) {
 	runWithDuplicates(t, 100, TiedDuplicates, func(t *testing.T, c *duplicateCluster) {
-		var canceledCount atomic.Uint64
+		var networkBytes, canceledCount atomic.Uint64
 		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
-			if message.IsReply && len(message.Payload) == 0 {
+			networkBytes.Add(uint64(len(message.Payload) + simnet.FrameBytes))
+			if message.Err != nil {
+				networkBytes.Add(uint64(len(message.Err.Error())))
 				canceledCount.Add(1)
 			}
 			return simnet.Verdict{}
@@ -299,6 +301,9 @@ func TestReportedBytesIncludeTheAnswersToCanceledDuplicates(t *testing.T) {
 		stats, _ := c.requireRound("wide")
 		time.Sleep(time.Second) // The answers to the cancellations arrive.
 		require.Positive(t, canceledCount.Load())
+		// The filter does not see the frame of a cancellation. Each error answers one, and each duplicate causes at most one.
+		require.GreaterOrEqual(t, stats.Bytes, networkBytes.Load()+canceledCount.Load()*simnet.FrameBytes)
+		require.LessOrEqual(t, stats.Bytes, networkBytes.Load()+stats.DuplicateCount*simnet.FrameBytes)
 		var meteredBytes uint64
 		for _, worker := range c.workers {
 			meteredBytes += worker.node.ledger.getRecord(Account{}).meter.GetTotalBytes()

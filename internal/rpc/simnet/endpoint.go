@@ -31,6 +31,8 @@ type Endpoint struct {
 type outcome struct {
 	reply []byte
 	err   error
+	// wireBytes is the size of the answer, or 0 if none has arrived.
+	wireBytes uint64
 }
 
 // Call implements rpc.Transport.
@@ -91,9 +93,10 @@ func (c *call) start(request []byte) (<-chan outcome, context.CancelFunc) {
 	}
 	handlerContext, cancelHandler := context.WithCancel(c.callee.lifetime)
 	network.startDelivery(func() {
-		defer close(c.done)
 		defer cancelHandler()
-		outcomes <- c.exchange(handlerContext, request, route.Verdict)
+		result := c.exchange(handlerContext, request, route.Verdict)
+		c.meter.CountAnswer(c.done, result.wireBytes)
+		outcomes <- result
 	})
 	if route.duplicateDelay > 0 {
 		network.startDelivery(func() {
@@ -116,17 +119,15 @@ func (c *call) exchange(ctx context.Context, request []byte, verdict Verdict) ou
 	if c.callee.lifetime.Err() != nil {
 		return outcome{err: newUnreachableError(c.calleeName, "connection reset")}
 	}
-	route := c.caller.network.chooseRoute(Message{From: c.calleeName, To: c.caller.name, Method: c.method, IsReply: true, Payload: reply})
+	route := c.caller.network.chooseRoute(Message{From: c.calleeName, To: c.caller.name, Method: c.method, IsReply: true, Payload: reply, Err: err})
 	if !c.transmit(c.callee, c.caller, route.Verdict) {
 		return outcome{err: newUnreachableError(c.calleeName, "the reply was lost")}
 	}
 	if err != nil {
 		// Only the code and the message of an error cross a network.
-		c.meter.Received.Add(uint64(FrameBytes + len(err.Error())))
-		return outcome{err: errcode.New(errcode.Get(err), "%s", err.Error())}
+		return outcome{err: errcode.New(errcode.Get(err), "%s", err.Error()), wireBytes: uint64(FrameBytes + len(err.Error()))}
 	}
-	c.meter.Received.Add(uint64(FrameBytes + len(reply)))
-	return outcome{reply: reply}
+	return outcome{reply: reply, wireBytes: uint64(FrameBytes + len(reply))}
 }
 
 func (c *call) serveRequest(ctx context.Context, request []byte) ([]byte, error) {

@@ -33,6 +33,8 @@ type Message struct {
 	Method   rpc.Method
 	IsReply  bool
 	Payload  []byte
+	// Err is the error that a reply carries instead of a payload, or nil.
+	Err error
 }
 
 // Verdict is what a Filter does to one message. The zero Verdict does nothing.

@@ -227,10 +227,7 @@ func (c *clientConnection) deliver(answer *frame, wireBytes uint64) error {
 	if call == nil {
 		return errors.New("answer to a call that is not pending")
 	}
-	if call.meter != nil {
-		call.meter.Received.Add(wireBytes)
-	}
 	call.reply, call.err = answer.decodeAnswer()
-	close(call.done)
+	call.meter.CountAnswer(call.done, wireBytes)
 	return nil
 }
