@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -58,13 +59,17 @@ func generateSparseSums(random *rand.Rand, workerCount, keyCount int, nullSumSha
 }
 
 func TestRankingsWithNullSumsEqualTheReference(t *testing.T) {
-	for seed := range uint64(shorttest.ReduceCount(*seedCount / 4)) {
+	for seed := range uint64(shorttest.ReduceCount(*seedCount)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			g := queryGenerator{rand.New(rand.NewPCG(seed, 2))}
 			nullSumShare := []float64{0, 0.001, 0.01, 0.5}[g.IntN(4)]
 			batches := generateSparseSums(g.Rand, []int{1, 2, 5, 11}[g.IntN(4)], 1+g.IntN(3000), nullSumShare)
-			cluster := newTestCluster(t, g.Rand, drawConfig(g.Rand), batches)
+			config := drawConfig(g.Rand)
+			if g.IntN(2) == 0 { // A segment is then divided into chunks.
+				config.Memory = memory.NewBudget(4 << 20)
+			}
+			cluster := newTestCluster(t, g.Rand, config, batches)
 			for range 6 {
 				keys := g.choose("url", "object", "customer, url", "url, object", "object, date_trunc('second', ts)", "customer, url || 'x'", "url, object % 7")
 				from, k := " FROM t"+g.choose("", "", " WHERE customer <> 'c1'", " WHERE size IS NULL OR size < -1")+" GROUP BY "+keys, g.choose("1", "3", "20")
