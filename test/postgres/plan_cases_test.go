@@ -40,6 +40,7 @@ var (
 			"SELECT status, extract(epoch FROM mode() WITHIN GROUP (ORDER BY " + durations + ")), percentile_disc(0.5) WITHIN GROUP (ORDER BY bytes) FROM requests GROUP BY 1",
 			map[choice.Point]int{choice.SeparateModes: 1},
 		},
+		{"SELECT object, count(*) FROM requests WHERE bytes < 100 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3", map[choice.Point]int{choice.CheaperSegments: 1}},
 		{"SELECT status, sum(DISTINCT bytes), count(DISTINCT object) FROM requests GROUP BY 1", map[choice.Point]int{choice.SeparateSearches: 1}},
 		{
 			"SELECT customer, id, sum(bytes) FROM requests GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 100",

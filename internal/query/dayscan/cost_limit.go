@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/scan/rowfilter"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -54,7 +55,7 @@ func maybeNewCostLimit(task *Task, days []*Day) *costLimit {
 			return !isSorted && counted.ReadsColumn(source.ID)
 		})
 	}
-	if !hasUnsortedColumn || task.IgnoresSegmentCost {
+	if !hasUnsortedColumn || !choice.Allow(choice.CheaperSegments) {
 		return nil
 	}
 	return limit

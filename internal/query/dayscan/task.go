@@ -44,8 +44,6 @@ type Task struct {
 	CacheMemory *memory.Reservation
 	// SizeShift divides the sizes at which a strategy changes by 2^SizeShift. It cannot change an answer.
 	SizeShift uint
-	// IgnoresSegmentCost lets the small tables of tests use their day files under a selective filter.
-	IgnoresSegmentCost bool
 	// Observer may be nil.
 	Observer Observer
 

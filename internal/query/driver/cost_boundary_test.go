@@ -27,7 +27,7 @@ func TestQueriesThatLeaveTheirDayFilesEqualTheReference(t *testing.T) {
 	var fallbackCount int
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 4))
-		cluster, g := drawDayCluster(t, random, false), dayQueryGenerator{queryGenerator{random}}
+		cluster, g := newDayCluster(t, random), dayQueryGenerator{queryGenerator{random}}
 		for range 4 {
 			for _, drawQuery := range []func() dayQuery{g.drawSelectiveRanking, g.drawSelectiveLeaders, g.drawAggregates, g.drawBill, g.drawGroupPercentiles} {
 				usage := cluster.assertQuery(t, drawQuery().text, "")

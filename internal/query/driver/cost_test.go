@@ -16,6 +16,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/storage/dayfile"
 	"github.com/shardstat/shardstat/internal/storage/dayfile/daybuild"
 	"github.com/shardstat/shardstat/internal/storage/dayfile/dayfiletest"
@@ -196,6 +197,14 @@ func TestModeOfFlatKeysPerGroupIsLinearInTheRecords(t *testing.T) {
 	require.LessOrEqual(t, largeBytes, 2*scale*smallBytes)
 }
 
+// overriddenPoint is a choice.Overrides that overrides only itself.
+type overriddenPoint choice.Point
+
+func (p overriddenPoint) IsOverridden(point choice.Point) bool { return point == choice.Point(p) }
+
+func (overriddenPoint) GetLimit(_ choice.Point, defaultLimit int) int { return defaultLimit }
+
+// The test must not run in parallel with another, because choice.Override applies to the whole process.
 func TestGroupingThatSegmentsAnswerIsNotRefusedWithADayFile(t *testing.T) {
 	const text = "SELECT count(*), max(hits) FROM (SELECT url, extreme, count(*) AS hits FROM t GROUP BY 1, 2) pairs"
 	random := rand.New(rand.NewPCG(1, 0))
@@ -206,7 +215,7 @@ func TestGroupingThatSegmentsAnswerIsNotRefusedWithADayFile(t *testing.T) {
 	extent.startWorker(t, config).checkQuery(t, text)
 	extent.buildDayFile(t)
 	extent.startWorker(t, config).checkQuery(t, text)
-	config.IgnoresSegmentCost = true // Only the refusals of narrower slices then lead to the segments.
+	defer choice.Override(overriddenPoint(choice.CheaperSegments))() // Only the refusals of narrower slices then lead to the segments.
 	extent.startWorker(t, config).checkQuery(t, text)
 }
 

@@ -250,15 +250,9 @@ func drawGaps(random *rand.Rand, batchCount snapshot.Sequence) (gaps []snapshot.
 	return gaps
 }
 
-// newDayCluster returns a cluster that uses its day files for every query that they cover.
 func newDayCluster(t *testing.T, random *rand.Rand) *dayCluster {
-	return drawDayCluster(t, random, true)
-}
-
-func drawDayCluster(t *testing.T, random *rand.Rand, ignoresSegmentCost bool) *dayCluster {
 	c, config, options := &dayCluster{store: dayStore{}, hasOnlyFilesOfSnapshot: true}, drawConfig(random), dayfiletest.DrawOptions(random)
 	config.Store, config.DayFiles, config.DayObserver, config.SizeShift = c.store, c.store, c, []uint{0, 6, 12}[random.IntN(3)]
-	config.IgnoresSegmentCost = ignoresSegmentCost
 	c.hasTypicalRoles = slices.Equal([]dayfile.Role{
 		dayfile.TimeRole, dayfile.IdentifierRole, dayfile.KeyRole, dayfile.MeasureRole, dayfile.ClusterRole, dayfile.DimensionRole, dayfile.MeasureRole,
 	}, []dayfile.Role{options.Roles[1], options.Roles[2], options.Roles[3], options.Roles[4], options.Roles[5], options.Roles[6], options.Roles[7]})

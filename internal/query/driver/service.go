@@ -62,8 +62,6 @@ type Config struct {
 	// SizeShift divides the sizes at which a query changes its strategy by 2^SizeShift. It cannot
 	// change an answer. The simulation sets it, so that thousands of records take the paths of millions.
 	SizeShift uint
-	// IgnoresSegmentCost is that of dayscan.Task.
-	IgnoresSegmentCost bool
 	// MinCachedRecords is the least size of a query that uses cached results. Zero is the default.
 	MinCachedRecords int
 	// DuplicateMode applies to the queries that the worker drives.
@@ -102,7 +100,7 @@ func NewService(config Config) *Service {
 	config.MinCachedRecords = cmp.Or(config.MinCachedRecords, defaultMinCachedRecords)
 	local := &operation.Executor{
 		Store: config.Store, Spiller: scan.NewSpiller(config.Scratch), Hasher: config.Hasher, Parallelism: config.Parallelism,
-		DayFiles: config.DayFiles, DayObserver: config.DayObserver, SizeShift: config.SizeShift, IgnoresSegmentCost: config.IgnoresSegmentCost,
+		DayFiles: config.DayFiles, DayObserver: config.DayObserver, SizeShift: config.SizeShift,
 	}
 	s := &Service{config: config, sweeps: lru.New[string, priorSweep](maxCachedSweeps), exchange: newExchangeLock(), overlappingExchange: newExchangeLock()}
 	s.executor, s.results = local, newResultCache(config.Memory)

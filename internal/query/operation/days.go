@@ -51,7 +51,7 @@ func (s scanner) openDayTask(ctx context.Context, ranges []snapshot.BatchRange) 
 			task := &dayTask{executor: e, scope: scope, releaseFiles: release}
 			task.Task = dayscan.Task{
 				Ranges: slices.Clone(ranges), Files: files, Filter: scope.Filter, Derived: scope.Derived, Segments: task,
-				Hasher: e.Hasher, Parallelism: e.Parallelism, SizeShift: e.SizeShift, Observer: e.DayObserver, IgnoresSegmentCost: e.IgnoresSegmentCost,
+				Hasher: e.Hasher, Parallelism: e.Parallelism, SizeShift: e.SizeShift, Observer: e.DayObserver,
 				CacheMemory: memory.GetReservation(ctx).NewSibling("the query's tables between rounds"),
 			}
 			return task

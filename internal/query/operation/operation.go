@@ -92,9 +92,8 @@ type Executor struct {
 	Spiller     *scan.Spiller
 	Hasher      keyhash.Hasher
 	Parallelism int
-	// SizeShift and IgnoresSegmentCost are those of dayscan.Task.
-	SizeShift          uint
-	IgnoresSegmentCost bool
+	// SizeShift is that of dayscan.Task.
+	SizeShift uint
 
 	scopes scopeCache
 }

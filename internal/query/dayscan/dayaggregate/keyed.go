@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/dayscan/daygroup"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/choice"
 	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/scan/keyedscan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -103,7 +104,7 @@ func (g *Groups) encodeParts(ctx context.Context, slice keyed.Slice) (columns []
 // cannot select the cells of a slice computes all its groups for each, whereas the segments aggregate each record once.
 func (g *Groups) areSegmentsCheaper(ctx context.Context, slice keyed.Slice) bool {
 	sliceCount := float64(keyed.HashLimit) / float64(slice.End-slice.Start)
-	if sliceCount == 1 || g.task.IgnoresSegmentCost {
+	if sliceCount == 1 || !choice.Allow(choice.CheaperSegments) {
 		return false
 	}
 	cellCounts := make([]int, len(g.parts))

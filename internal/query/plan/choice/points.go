@@ -20,6 +20,7 @@ var (
 	RankLimit            = newPoint("bound a rank")
 	SeparateSearches     = newPoint("separate searches from a call with DISTINCT")
 	MergeOuterGroups     = newPoint("merge the outer groups of verifiers")
+	CheaperSegments      = newPoint("leave day files if the segments cost less")
 )
 
 // The strategies that a test can force, through Force. Sizes, estimates, a lack of memory or an error select them otherwise.
