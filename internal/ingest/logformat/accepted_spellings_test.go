@@ -1,6 +1,7 @@
 package logformat
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,4 +86,22 @@ func TestDeclaredTimeWithAnHourAndNoMinuteIsAccepted(t *testing.T) {
 	}
 	_, err := parseTime("%{%FT%H:%m:%S}t", "2024-03-01T10:03:59")
 	require.ErrorContains(t, err, "has no hour and minute")
+}
+
+func TestTruncatedLineAfterAFirstLineOfSeveralObjectsIsOneReject(t *testing.T) {
+	const object = `{"object_id": "/a", "size": 1}`
+	input := []byte(object + object + "\n" + `{"object_id": "/b` + "\n" + object + "\n")
+	parser, err := NewParser(InferFormat("app.log", input, &Options{}), pairTable, Options{Quarantine: true}, input)
+	require.NoError(t, err)
+	require.Contains(t, parser.AppendRecordEnds(nil, input, false), len(input))
+	result, err := parser.ParseChunk(input, 1)
+	require.NoError(t, err)
+	require.Equal(t, 3, result.Batch.RowCount)
+	require.Len(t, result.Rejects, 1)
+}
+
+func TestFirstLineOfObjectsAboveTheRecordLimitIsInferredAsJSON(t *testing.T) {
+	const object = `{"object_id": "/a", "size": 1}`
+	input := strings.Repeat(object, MaxRecordBytes/len(object)+1) + "\n"
+	require.Equal(t, JSON, InferFormat("delivery", []byte(input), &Options{}))
 }

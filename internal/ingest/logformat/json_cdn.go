@@ -34,7 +34,7 @@ func inferJSONFormat(head []byte) Format {
 		format, records = JSON, head[bytes.IndexByte(head, '[')+1:]
 	case startsWithWrapper(head):
 		format, records = JSON, head[skipWrappers(head, 0):]
-	case bytes.HasSuffix(bytes.TrimSpace(firstLine), []byte("{")), startsWithConsecutiveObjects(firstLine):
+	case bytes.HasSuffix(bytes.TrimSpace(firstLine), []byte("{")), startsWithConsecutiveObjects(firstLine) && !startsWithWholeLine(head):
 		format = JSON
 	}
 	if format == NDJSON && !startsWithValidValue(head) {

@@ -1,6 +1,9 @@
 package logformat
 
-import "encoding/json"
+import (
+	"bytes"
+	"encoding/json"
+)
 
 // skipValidObject returns the offset after the object at offset and the whitespace that follows it, or -1 if no valid object begins there.
 func skipValidObject(data []byte, offset int) int {
@@ -18,6 +21,13 @@ func skipValidObject(data []byte, offset int) int {
 func startsWithConsecutiveObjects(line []byte) bool {
 	next := skipValidObject(line, skipSpace(line, 0))
 	return next >= 0 && getByte(line, next) == '{'
+}
+
+// startsWithWholeLine reports whether the first line of head is terminated and fits into a record.
+// Such an input is read as lines, so that a truncated one cannot consume the next.
+func startsWithWholeLine(head []byte) bool {
+	line, _, isTerminated := bytes.Cut(head, []byte("\n"))
+	return isTerminated && len(line) < MaxRecordBytes
 }
 
 // openConsecutiveObjects is openContainer for a line that consists of several valid objects.

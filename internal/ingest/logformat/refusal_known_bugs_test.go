@@ -69,3 +69,18 @@ func TestRequestThatEqualsAFragmentOrAListIsAccepted(t *testing.T) {
 func TestUnusualHostIsAcceptedInTheFirstLine(t *testing.T) {
 	knownbug.ExpectFailure(t, "line 2", parseFileRecords("a.example, ::1 - -", "a.example ::1 - -", "a.example ::1 - -"))
 }
+
+// The first record identifies a file, so a loader refuses the grown file if that record has changed.
+func TestFirstLineOfSeveralObjectsKeepsItsFirstRecordWhenItIsTerminated(t *testing.T) {
+	const line = `{"object_id": "/a", "size": 1}{"object_id": "/b", "size": 2}`
+	getFirstRecord := func(text []byte) string {
+		parser, err := NewParser(InferFormat("app.log", text, &Options{}), pairTable, Options{}, text)
+		require.NoError(t, err)
+		return string(parser.ListFirstRecords(text, true, 1)[0])
+	}
+	var err error
+	if actual, expected := getFirstRecord([]byte(line+"\n")), getFirstRecord([]byte(line)); actual != expected {
+		err = fmt.Errorf("the first record has changed to %s, expected %s", actual, expected)
+	}
+	knownbug.ExpectFailure(t, "the first record has changed", err)
+}
