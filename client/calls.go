@@ -120,7 +120,7 @@ func (c *Client) call(ctx context.Context, method, target string, body, result a
 		request.header = http.Header{"Content-Type": {ContentTypeJSON}}
 	}
 	if method != http.MethodGet {
-		return c.retryChange(ctx, isRetryableQueryError, c.newIdempotentSender(ctx, request))
+		return c.retryChange(ctx, c.newIdempotentSender(ctx, request))
 	}
 	return c.retry(ctx, isRetryableQueryError, func(server string) error { return c.send(ctx, server, request) })
 }

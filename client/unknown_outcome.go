@@ -17,18 +17,32 @@ type unknownOutcomeError struct{ error }
 
 func (e unknownOutcomeError) Unwrap() []error { return []error{e.error, ErrUnknownOutcome} }
 
-// retryChange is retry for attempts that share a request ID or a batch's identity. A final reply then is the outcome of all of them.
-func (c *Client) retryChange(ctx context.Context, isRetryable func(error) bool, attempt func(server string) error) error {
-	hasOpenAttempt := false
+// retryChange is retry for attempts that share a request ID. A final reply then is the outcome of all of them.
+func (c *Client) retryChange(ctx context.Context, attempt func(server string) error) error {
+	hasOpenAttempt, err := c.retryAndTrack(ctx, isRetryableQueryError, attempt)
+	if err != nil && hasOpenAttempt && !isFinalReply(err) {
+		return unknownOutcomeError{err}
+	}
+	return err
+}
+
+// retryBatch is retry for the attempts of a batch. No node records the refusal of a batch, so that says nothing about another attempt.
+func (c *Client) retryBatch(ctx context.Context, isRetryable func(error) bool, attempt func(server string) error) error {
+	hasOpenAttempt, err := c.retryAndTrack(ctx, isRetryable, attempt)
+	if err != nil && hasOpenAttempt {
+		return unknownOutcomeError{err}
+	}
+	return err
+}
+
+// retryAndTrack is retry that also reports whether a failed attempt may have taken effect, or may still do so.
+func (c *Client) retryAndTrack(ctx context.Context, isRetryable func(error) bool, attempt func(server string) error) (hasOpenAttempt bool, _ error) {
 	err := c.retry(ctx, isRetryable, func(server string) error {
 		err := attempt(server)
 		hasOpenAttempt = hasOpenAttempt || err != nil && !isRefusedAttempt(err) && !isFinalReply(err)
 		return err
 	})
-	if err != nil && hasOpenAttempt && !isFinalReply(err) {
-		return unknownOutcomeError{err}
-	}
-	return err
+	return hasOpenAttempt, err
 }
 
 // isRefusedAttempt reports whether the attempt with the error err has changed nothing. That says nothing about other attempts.

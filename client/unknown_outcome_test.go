@@ -71,7 +71,8 @@ func TestCallWithoutAFinalReplyHasAnUnknownOutcome(t *testing.T) {
 				attemptCount.Store(0)
 				_, err = api.WriteBatch(ctx, BatchRequest{Table: "prices", ContentType: ContentTypeCSV, Body: []byte("usd\n1\n")})
 				require.Error(t, err)
-				require.Equal(t, test.isUnknown, errors.Is(err, ErrUnknownOutcome), "error of a batch: %v", err)
+				hasLostReply := len(test.replies) > 1 // No later refusal is final for a batch.
+				require.Equal(t, test.isUnknown || hasLostReply, errors.Is(err, ErrUnknownOutcome), "error of a batch: %v", err)
 			}
 		})
 	}

@@ -28,7 +28,7 @@ func (c *Client) WriteBatch(ctx context.Context, batch BatchRequest) (*BatchResp
 		// A producer's previous batch may still be in flight.
 		return isTransient(err) || (batch.ProducerID != "" && GetErrorCode(err) == "sequence_gap")
 	}
-	err = c.retryChange(ctx, isRetryable, func(server string) error {
+	err = c.retryBatch(ctx, isRetryable, func(server string) error {
 		worker, err := c.sendToWorker(ctx, server, batch.Shard, request)
 		if err == nil {
 			c.workerByShard.Store(batch.Shard, worker)
