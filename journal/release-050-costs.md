@@ -23,6 +23,21 @@ shardstat bench --workload cdn --workers 24 --worker-threads 1 --records 2000000
 All answers were right. The ranges overlap in every row, so three runs show no cost. The first pair was slower on both sides.
 This says nothing about 1,000 workers, joins, day files or the loader, which the mix does not use.
 
+### After the fixes of timeouts, memory and hung disks
+
+Those fixes put cancellation checks and reservations into loops that every query runs. `dd162d72` and `6db851aa` ran alternately, three times each, on an otherwise idle machine,
+with 24 workers and the new seed 931.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| HTTP, query p50, ms | 14.9, 13.9, 14.6 | 12.9, 13.6, 13.1 |
+| HTTP, query p99, ms | 68.6, 71.6, 65.3 | 74.3, 67.8, 98.3 |
+| PostgreSQL port, query p50, ms | 14.1, 13.9, 13.7 | 12.6, 13.5, 12.7 |
+| PostgreSQL port, query mean, ms | 17.1, 16.5, 16.1 | 15.2, 15.7, 15.3 |
+| PostgreSQL port, query p99, ms | 105, 68, 72 | 58, 63, 81 |
+
+The load rate and the p99 of acknowledgements did not differ. The median fell by 3 to 13%. The p99 varies more between runs than between the builds, so a cost of 10% there would not show.
+
 ## Other paths
 
 These are from the bugs' own files, and were mostly measured on a loaded machine, some in one run.
