@@ -20,6 +20,14 @@ The first version recorded only the gap. The load's digest then covered text tha
 | A digest that no copy matches | Not built. The checks for a copy under another host name, other `--set` values or an object key need the match, and would store the copy twice. |
 | A tag with the skipped range, in the commit that skips it | Chosen. A copy is still recognized, and is refused or replaces the load. An extract of the pipe's beginning shares no record with such a load, and ignores it. |
 
+That decision was made once, so an extract that grew beyond the range stored the pipe's tail again. The options were:
+
+| Option | Result |
+|---|---|
+| A followed file is never an extract | Not built. A plain file could still be loaded short and followed later, and an extract from the middle has another fingerprint. |
+| A pipe that has skipped text loses its exemption from rule 2 | Not built. One health check that it shares with a followed log would end the pipe, whose lines exist nowhere else. |
+| Identify an extract again when it exceeds the range, and compare a follower's backlog file with such a load in each pass that is not newer | Chosen. Only the file is refused. The first rule needs no times and holds with `--as-new`; the second covers an extract from the middle. |
+
 | Event | Behavior |
 |---|---|
 | Added column, or another conflict | The load is found again from the head and the tail. Tested. |

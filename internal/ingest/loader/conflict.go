@@ -85,7 +85,7 @@ func (f *fileLoad) mayHaveAppendedCopy() bool {
 
 // needsPassTimes reports whether the times of a pass decide about its exemption.
 func (f *fileLoad) needsPassTimes() bool {
-	return f.sourceNewestTime != nil || (f.isServerFile() && f.isCompared && f.lineageNewestTime != math.MinInt64)
+	return f.sourceNewestTime != nil || len(f.skippingLoads) > 0 || (f.isServerFile() && f.isCompared && f.lineageNewestTime != math.MinInt64)
 }
 
 func (f *fileLoad) newOverlapInput(view inputView, scan overlap.Scan) overlap.Input {

@@ -70,6 +70,10 @@ type fileLoad struct {
 	absentTags []string
 	// pendingSkips has the range that the first commit after identify skips, if any.
 	pendingSkips []skippedRange
+	// extractedLoads are the loads within whose skipped beginning the file ended at its identification.
+	extractedLoads []client.Load
+	// skippingLoads is the result of listSkippingLoads.
+	skippingLoads []client.Load
 	// storedRejectsOffset is the offset below which an earlier release has stored the rejects.
 	storedRejectsOffset uint64
 	replacedID          string
@@ -106,7 +110,7 @@ func (l *Loader) newFileLoad(file *input) fileLoad {
 func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 	view.guarded = newGuardedFile(f.file, view.size)
 	// The guard of an encoded file covers one pass only, and the file may have been rewritten since the last.
-	if !f.file.isPlainText(view) || !f.head.hasRow() || (f.head.parser != nil && f.head.parser.IsProvisional()) {
+	if !f.file.isPlainText(view) || !f.head.hasRow() || (f.head.parser != nil && f.head.parser.IsProvisional()) || f.exceedsExtractBounds(view) {
 		f.source = nil
 	}
 	var conflict error
@@ -211,6 +215,9 @@ func (f *fileLoad) runPass(ctx context.Context, view inputView) (err error) {
 		return err
 	}
 	if err := f.compareEarlierTimes(ctx, view); err != nil {
+		return err
+	}
+	if err := f.compareSkippingLoads(ctx, view, scan); err != nil {
 		return err
 	}
 	if f.config.Shard != "" && !f.isFollowed {

@@ -26,7 +26,7 @@ var errAlreadyStored = errors.New("a longer load has the file's records")
 func (f *fileLoad) resetIdentity() {
 	f.source, f.stored, f.head = nil, client.Load{}, head{}
 	f.absentTags, f.listedLoads, f.replacedID, f.lineage, f.isCompared = nil, nil, "", "", false
-	f.pendingSkips = nil
+	f.pendingSkips, f.extractedLoads, f.skippingLoads = nil, nil, nil
 }
 
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
@@ -54,6 +54,9 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	}
 	if f.file.reachesSkippedText(view, found.load) {
 		return newSkippedTextRefusal(found.load)
+	}
+	if f.skippingLoads, err = f.listSkippingLoads(ctx); err != nil {
+		return err
 	}
 	if err := f.checkOtherShards(ctx, view, found.load.Offset == 0); err != nil {
 		return err
@@ -90,6 +93,9 @@ func (f *fileLoad) chooseLoad(ctx context.Context, view inputView) (match, error
 		return match{}, err
 	}
 	if err := f.findListedLoads(ctx, loads); err != nil {
+		return match{}, err
+	}
+	if err := f.checkExtractBounds(view, loads); err != nil {
 		return match{}, err
 	}
 	var continuable, others []client.Load

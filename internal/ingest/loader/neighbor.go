@@ -205,7 +205,11 @@ func (f *fileLoad) compareLoads(ctx context.Context, view inputView, loadIDs []s
 
 // compareSelectedLoads is compareLoads for the loads that isSelected accepts.
 func (f *fileLoad) compareSelectedLoads(ctx context.Context, view inputView, isSelected func(client.Load) bool, scan overlap.Scan) error {
-	input := f.newOverlapInput(view, scan)
+	return f.compareInput(ctx, f.newOverlapInput(view, scan), isSelected)
+}
+
+// compareInput compares input with the loads that satisfy isSelected, and from which the catalog does not exempt input.Load.
+func (f *fileLoad) compareInput(ctx context.Context, input overlap.Input, isSelected func(client.Load) bool) error {
 	input.GetLog = func(other client.Load) string { return otherLogPrefix + getLogPath(other) }
 	input.IsDistinct = func(_ context.Context, other client.Load, _ client.TimeRange) (bool, error) {
 		return !isSelected(other), nil

@@ -61,9 +61,6 @@ func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error 
 		}
 		return o.checkOriginalNotCorrected(ctx, view, sources)
 	}
-	if o.file.reachesSkippedText(view, original) {
-		return newSkippedTextRefusal(original)
-	}
 	if original.Feed == "" && loadtag.GetTextHash(original.Digest) != textHashes[0] && o.extendsLoad(view, original) {
 		return newRefusal("the object begins with the content of load %s (%s), and has further records. Download it and ingest it as a file, "+
 			"which stores only those, and then run loads --accept for the object; or retract that load", original.ID, original.Name)
@@ -162,7 +159,7 @@ func (o *objectLoad) mayBeCopyOf(load client.Load, contentTags []string) bool {
 }
 
 // findOriginal returns the one of loads that has the content of the object under another key, or the zero Load.
-// The load of a file may also be shorter or longer.
+// The load of a file may also be shorter or longer. It refuses an object that may have both stored and skipped text of a load.
 func (o *objectLoad) findOriginal(ctx context.Context, view inputView, loads []client.Load, contentTags []string) (client.Load, error) {
 	var fileLoads []client.Load
 	for _, load := range loads {
@@ -170,6 +167,8 @@ func (o *objectLoad) findOriginal(ctx context.Context, view inputView, loads []c
 		case !o.mayBeCopyOf(load, contentTags) || o.file.precedesStoredText(view, load):
 		case load.Feed != "":
 			return load, nil
+		case o.file.reachesSkippedText(view, load): // The load lacks rows of a copy, so only the first row identifies one.
+			return client.Load{}, newRefusal("%w. If the object only has the first row of that pipe, pass --as-new", newSkippedTextRefusal(load))
 		default:
 			fileLoads = append(fileLoads, load)
 		}

@@ -2,11 +2,14 @@ package loader
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/overlap"
 )
 
 // A pipe skips the text that it has released and that the catalog has lost. The digest of its load covers that
@@ -57,8 +60,66 @@ func (in *input) reachesSkippedText(view inputView, load client.Load) bool {
 
 // precedesStoredText reports whether view ends before the first text that load has stored, as an extract of the beginning of its pipe does.
 func (in *input) precedesStoredText(view inputView, load client.Load) bool {
+	return hasSkippedBeginning(load) && !in.hasTextAfter(view, listSkippedRanges(load)[0].endOffset)
+}
+
+func hasSkippedBeginning(load client.Load) bool {
 	ranges := listSkippedRanges(load)
-	return len(ranges) > 0 && ranges[0].startOffset == 0 && !in.hasTextAfter(view, ranges[0].endOffset)
+	return len(ranges) > 0 && ranges[0].startOffset == 0
+}
+
+// checkExtractBounds sets f.extractedLoads. It refuses a file that agrees with one of loads and ends after its skipped
+// beginning. Such a file may have a load of its own from when it was shorter, and must not continue that.
+func (f *fileLoad) checkExtractBounds(view inputView, loads []client.Load) error {
+	f.extractedLoads = nil
+	for _, load := range loads {
+		switch {
+		case !hasSkippedBeginning(load) || f.config.OnConflict == Replace || !f.file.reachesSkippedText(view, load):
+		case f.file.precedesStoredText(view, load):
+			f.extractedLoads = append(f.extractedLoads, load)
+		default:
+			found, err := f.matchView(view, []client.Load{load})
+			if err != nil {
+				return err
+			}
+			if found.load.ID != "" || len(found.longerLoads) > 0 {
+				return newSkippedTextRefusal(load)
+			}
+		}
+	}
+	return nil
+}
+
+// exceedsExtractBounds reports whether view ends after the skipped beginning of one of f.extractedLoads, which requires another identification.
+func (f *fileLoad) exceedsExtractBounds(view inputView) bool {
+	view.start = f.head.start
+	return slices.ContainsFunc(f.extractedLoads, func(load client.Load) bool { return !f.file.precedesStoredText(view, load) })
+}
+
+// listSkippingLoads returns the loads of the source's pipes that have skipped text, if the file is a follower's live backlog.
+// Its first pass is compared with them to detect a copy, but cannot share a record with them if it lies within that text.
+func (f *fileLoad) listSkippingLoads(ctx context.Context) ([]client.Load, error) {
+	if !f.isServerFile() || !f.isBacklog() {
+		return nil, nil
+	}
+	loads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, formatLabel(f.config.Source), pipeLogLabel)
+	return slices.DeleteFunc(loads, func(load client.Load) bool { return len(listSkippedRanges(load)) == 0 || load.Times == nil }), err
+}
+
+// compareSkippingLoads applies rule 2, without the exemption of followed logs, to a pass that is not newer than one of f.skippingLoads.
+func (f *fileLoad) compareSkippingLoads(ctx context.Context, view inputView, scan overlap.Scan) error {
+	if !slices.ContainsFunc(f.skippingLoads, func(load client.Load) bool { return f.expected.times.Oldest <= load.Times.Newest }) {
+		return nil
+	}
+	input := f.newOverlapInput(view, scan)
+	input.Load.IsFollowed = false
+	err := f.compareInput(ctx, input, func(other client.Load) bool {
+		return slices.ContainsFunc(f.skippingLoads, func(load client.Load) bool { return load.ID == other.ID })
+	})
+	if conflict, isConflict := errors.AsType[*overlap.ConflictError](err); isConflict {
+		return f.explainRefusal(conflict)
+	}
+	return err
 }
 
 // newSkippedTextRefusal refuses an input that has both stored and skipped text of load.
