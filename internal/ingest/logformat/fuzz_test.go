@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,19 +20,41 @@ import (
 
 var textTable = newTable(schema.Column{Name: "a", Type: value.Text}, schema.Column{Name: "b", Type: value.Text})
 
-// newChunkParser returns the parser of a file for input, unless body, the result of ParseBody, follows from a rule for bodies only.
-// A body quarantines some errors that end a file, and is parsed as lines if the JSON shape of its first line has a bad record.
+// newChunkParser returns an unused parser of a file for input, unless body, the result of ParseBody, follows from a rule for bodies only.
+// A body quarantines a CSV field with an unclear end and a line of several objects, and is parsed as lines if the JSON shape of its first line has a bad record.
+// No other failure of the parser of a file selects the rules of bodies.
 func newChunkParser(t *testing.T, input []byte, format Format, options Options, body Result) *Parser {
-	parser, err := NewParser(format, requestsTable, options, input)
-	require.NoError(t, err)
-	options.kind, options.forcesLines = bodyInput, parser.mayHaveMisleadingFirstLine(input, format)
-	file, err := parser.parseBody(input)
-	if err == nil && (!options.forcesLines || len(file.Rejects) == 0 || reflect.DeepEqual(file, body)) {
+	createParser := func(options Options) *Parser {
+		parser, err := NewParser(format, requestsTable, options, input)
+		require.NoError(t, err)
 		return parser
 	}
-	parser, err = NewParser(format, requestsTable, options, input)
-	require.NoError(t, err)
-	return parser
+	bodyOptions := options
+	bodyOptions.kind = bodyInput
+	if _, err := createParser(options).parseBody(input); isUnclearCSVFieldError(err) || hasLineOfSeveralObjects(createParser(options), input) {
+		require.NotEmpty(t, body.Rejects)
+		return createParser(bodyOptions)
+	}
+	if parser := createParser(bodyOptions); parser.mayHaveMisleadingFirstLine(input, format) {
+		if document, err := parser.parseBody(input); err != nil || len(document.Rejects) > 0 && !reflect.DeepEqual(document, body) {
+			bodyOptions.forcesLines = true
+			return createParser(bodyOptions)
+		}
+	}
+	return createParser(options)
+}
+
+func isUnclearCSVFieldError(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), errOpenQuote.Error()) || strings.Contains(err.Error(), errUnmatchedQuote.Error()))
+}
+
+// hasLineOfSeveralObjects reports whether input has a line that parser divides into objects in a file, and rejects in a body.
+func hasLineOfSeveralObjects(parser *Parser, input []byte) bool {
+	objects, isJSON := parser.syntax.(*jsonSyntax)
+	return isJSON && objects.isLines && slices.ContainsFunc(bytes.Split(input, []byte{parser.newline}), func(line []byte) bool {
+		container, _ := objects.openConsecutiveObjects(getMessage(line))
+		return container != nil
+	})
 }
 
 // FuzzChunking checks that no input panics, and that the rows and the rejects do
@@ -54,6 +77,7 @@ func FuzzChunking(f *testing.F) {
 	f.Add("<1>Mar  1 10:00:00 h t: message repeated 2 times: [ "+commonLogRecord+"]", uint8(3), uint8(0))
 	f.Add("status\n\"0", uint8(0), uint8(2))
 	f.Add("{", uint8(1), uint8(0))
+	f.Add("{} {}", uint8(1), uint8(0))
 	f.Add("[\n"+`{"status":1}`, uint8(1), uint8(0))
 	f.Fuzz(func(t *testing.T, text string, formatIndex, step uint8) {
 		input, format, options := []byte(text), formats[int(formatIndex)%len(formats)], Options{Quarantine: true, HashRecords: true}
