@@ -100,7 +100,7 @@ Each boundary of three real logs was taken for a rotation, with 300 lines on eac
 
 With real Apache, logrotate and one client that repeats a URL both fast and slowly, followers stored every line. Two of four nightly configurations still refused a file, whose first line was a slow request that the old file had too. The proof by content now looks at the second line in that case, and the next run, with 43,419 requests in ten configurations, had no refusal and no gap. Neither had eight configurations of nginx with two workers and `buffer=64k flush=3s`.
 
-That exception was a wrong guess, and is withdrawn. An independent test rebuilt a live file from one unedited line of an earlier second, and the line counted twice without a message, although no assumption excludes that. The bytes equal those of the slow request, so one of the two cases must give way, and a listed gap is the smaller harm. The two refusals of that Apache run therefore return; the run was not repeated. Only a line that the old file repeats in its last second is still excused, which assumption 6 covers.
+That exception was a wrong guess, and is withdrawn. An independent test rebuilt a live file from one unedited line of an earlier second, and the line counted twice without a message, although no assumption excludes that. The bytes equal those of the slow request, so one of the two cases must give way, and a listed gap is the smaller harm. The two refusals of that Apache run therefore return (`TestCopytruncateLoadsAFileThatBeginsWithARepeatedSlowRequest`, an expected failure); the run was not repeated. Only a line that the old file repeats in its last second is still excused, which assumption 6 covers.
 
 An independent repetition, after the rule for `tail -n 1`, had no gap in eight configurations of Apache. Both uncompressed copytruncates of the buffered nginx had false ones, at 3 of 26 rotations. The new file began with a health check that was older than the copy, and that the old file had in its last second (20 and 46 times, where it was counted). A line that the old file repeats is no evidence of a trim, as it is none of a copy, so the proof now looks at the second line then too. A gap remains if the old file also ends with that line, or has the second one.
 

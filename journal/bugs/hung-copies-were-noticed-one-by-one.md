@@ -8,3 +8,4 @@
 - **Test:** `TestHungReadMakesTheStoreCheckItsOtherCopies`.
 - **Cost:** One uncached read per file, and the loss of its page cache, after each hung copy. Readable copies that follow such a run count as damaged until they are repaired.
   Hung copies that alternate with readable ones still take 30 s each, and files whose headers are readable are still found only by their own reads.
+- **Open:** `TestHungCopiesBetweenReadableOnesAreFoundTogether` and `TestHungCopiesWithReadableHeadersAreFoundTogether` expect those two failures. 70 s after the first timeout, 3 of 4 and 1 of 8 hung copies are reported. No fix was attempted.

@@ -6,3 +6,4 @@
 - **Fix:** That rule does not apply to TSV, whose writers usually quote nothing. It stays for other delimiters, because removing it would store the text of a field as rows again.
 - **Test:** `TestLiteralQuotesOfTSVCostOnlyTheLineThatBeginsWithOne`. `TestLiteralQuotesOfUnquotedCSVCostOnlyTheLineThatBeginsWithOne` expects the refusal with commas.
 - **Cost:** As in 0.4.0, a quoted TSV field with a stray quote in its first line can give rows.
+- **Attempts:** [Batching](../batching-independence.md#unclosed-quotes-and-brackets) lists the rules that were built and removed.

@@ -6,3 +6,4 @@
 - **Fix:** A readable file that lacks only its table is not recorded, like any other mistake in a command. A damaged archive and an unterminated first record still are, and a paused loader can still list those late (`TestCorrectedArchiveIsNotListedAgainFromAnOutdatedMark`).
 - **Test:** `TestScripts`, "a file that lacked only its table is not listed after it is loaded with other options" and the next scenario.
 - **Cost:** As in 0.4.0, only the exit status of `ingest` reports such a file.
+- **Attempts:** None is recorded for the paused loader.

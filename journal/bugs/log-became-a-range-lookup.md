@@ -6,3 +6,4 @@
 - **Fix:** The statement is then bound again with the smaller table as the lookup. The memory must not decide the order of ties, so this applies only if a grouping hides that order.
 - **Test:** `TestSmallerTableIsTheLookupIfTheLargerOneIsRefused`.
 - **Cost:** The refused attempt comes first. An ungrouped join of this kind is still refused, and works as a `LEFT JOIN` from the log.
+- **Open:** `TestUngroupedRangeJoinUsesTheSmallerTableIfTheLargerLookupIsRefused` expects that refusal. No attempt to fix it is recorded.

@@ -9,3 +9,4 @@
 - **Cost:** None without NULLs. A ranking of groups with NULLs takes at least one more round, and 8 more in the second example.
 - **Open:** If fewer than k sums are NULL, each key travels once for each task that has only NULLs for it. That is 1.1% in `TestTwoKeyRankingOfANullableSumSendsUnderOnePercent`, with 20% NULLs,
   and 2 to 5% with 10% NULLs on workers of 10,000 records. Fewer bytes would require refuting a candidate by a digest.
+- **Attempts:** None is recorded for fewer than k NULL sums.

@@ -7,5 +7,5 @@
 - **Test:** `TestPartitionThatLeavesNoDriverAllShardsIsAnOutage`, `TestPartitionIsAnOutageWithMoreThan64ReplicaPairs`, `TestPartitionIsAnOutageBeforeTheDriverHasTriedBothReplicas`, `TestIsolatedDriverOfALargeClusterIsNoOutage`. With 200 real workers and a timeout of 5 s, 6 of 6 queries named the shard, against 0 of 3 before the concurrent pings.
 - **Cost:** That error comes 0.5 s later, within the existing limit of 0.75 s. Two workers may each ping all others once. The error is `shard_unavailable` even if a third worker reaches both sides.
 - **Later:** The [reachability table](../reachability.md) replaced this mechanism, and closed the cases that it had left open.
-- **Why it stays:** The five sampled workers were made to ping after every timeout. That passed the test, but gave `shard_unavailable` on a cluster whose link between the zones only delays requests by 1.6 s, and which answers with a longer timeout (`TestSlowLinkBetweenZonesIsNoOutageForAShortQuery`). It was taken out. No fix exists for the test's timeout of 0.5 s: its error is due within 1.5 s, and until then no message has crossed either link. That proof does not cover timeouts above 1 s, for which nothing further was built.
+- **Why it stays:** The five sampled workers were made to ping after every timeout. That passed the test, but gave `shard_unavailable` on a cluster whose link between the zones only delays requests by 1.6 s, and which answers with a longer timeout (`TestSlowLinkBetweenZonesIsNoOutageForAShortQuery`). It was taken out. No fix exists for the timeout of 0.5 s in `TestPartitionIsAnOutageBeforeAnyWorkerIsSilent`, an expected failure: its error is due within 1.5 s, and until then no message has crossed either link. That proof does not cover timeouts above 1 s, for which nothing further was built.
 - **Failed attempts:** Pinging all pairs passed in the simulation, but alone changed nothing for 200 real workers, whose driver had found only 14 silent. An earlier version of the concurrent pings was reverted because, with 16 real workers and timeouts of 1.5 to 2 s, 12 of 13 queries got `timeout`, against 10 without it. Those probably ended during the 2 s probe that precedes a query after an outage, so the concurrent pings no longer cause that probe.

@@ -124,3 +124,12 @@ func TestReadableFileThatLackedItsTableIsListedUntilItIsLoaded(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "no load is listed", err)
 }
+
+// A copytruncate to a distant directory between the two runs leaves the same files, and loses records.
+func TestLogThatHadOnlyAPartialFirstLineAndHasGrownIsNoGap(t *testing.T) {
+	t.Parallel()
+	runner := &scriptRunner{fixture: newFixture(t, startCluster(t))}
+	runner.runLines(`raw access.log "192.0"`, "follow access.log", "poll 2", "stop",
+		`raw access.log ".2.1 - - [31/Jan/2024:00:00:02 +0000] \"GET /a HTTP/1.1\" 200 0\n"`, "follow access.log", "settle")
+	knownbug.ExpectFailure(t, "1 records are stored, with the open states [gap]", runner.checkRows(1))
+}

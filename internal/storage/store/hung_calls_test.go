@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -60,7 +61,7 @@ func TestHungReadMakesTheStoreCheckItsOtherCopies(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			clocktest.RunInBubble(t, func(t *testing.T) {
-				damaged, blockedCount := verifyHungCopy(t, test.hungExtents)
+				damaged, blockedCount := verifyHungCopy(t, vfstest.NewMemory(), test.hungExtents)
 				require.ElementsMatch(t, test.hungExtents, damaged)
 				require.Equal(t, test.expectedBlockedCount, blockedCount)
 			})
@@ -68,9 +69,15 @@ func TestHungReadMakesTheStoreCheckItsOtherCopies(t *testing.T) {
 	}
 }
 
+// hookedFS is a file system whose calls run a fault hook.
+type hookedFS interface {
+	vfs.FS
+	SetFaultHook(hook vfstest.FaultHook)
+}
+
 // verifyHungCopy stores the extents 1 to 8, and verifies extent 2 while the reads of hungExtents hang. No scrub is due meanwhile.
-func verifyHungCopy(t *testing.T, hungExtents []snapshot.ExtentID) (damaged []snapshot.ExtentID, blockedCount int) {
-	disk, reports, policy := vfstest.NewMemory(), make(chan snapshot.ExtentID, 100), storetest.SmallPolicy
+func verifyHungCopy(t *testing.T, disk hookedFS, hungExtents []snapshot.ExtentID) (damaged []snapshot.ExtentID, blockedCount int) {
+	reports, policy := make(chan snapshot.ExtentID, 100), storetest.SmallPolicy
 	policy.ScrubInterval = 1_000 * time.Hour
 	s, err := store.Open(store.Config{FS: disk, Directory: directory, Policy: policy, OnDamage: func(extent snapshot.ExtentID) { reports <- extent }})
 	require.NoError(t, err)
