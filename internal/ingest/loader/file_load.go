@@ -72,6 +72,8 @@ type fileLoad struct {
 	pendingSkips []skippedRange
 	// extractedLoads are the loads within whose skipped beginning the file ended at its identification.
 	extractedLoads []client.Load
+	// copiedLoads are the loads that agree with the file beyond their skipped beginning. It is empty without --replace.
+	copiedLoads []client.Load
 	// skippingLoads is the result of listSkippingLoads.
 	skippingLoads []client.Load
 	// storedRejectsOffset is the offset below which an earlier release has stored the rejects.

@@ -26,7 +26,7 @@ var errAlreadyStored = errors.New("a longer load has the file's records")
 func (f *fileLoad) resetIdentity() {
 	f.source, f.stored, f.head = nil, client.Load{}, head{}
 	f.absentTags, f.listedLoads, f.replacedID, f.lineage, f.isCompared = nil, nil, "", "", false
-	f.pendingSkips, f.extractedLoads, f.skippingLoads = nil, nil, nil
+	f.pendingSkips, f.extractedLoads, f.copiedLoads, f.skippingLoads = nil, nil, nil, nil
 }
 
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
@@ -54,6 +54,9 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	}
 	if f.file.reachesSkippedText(view, found.load) {
 		return newSkippedTextRefusal(found.load)
+	}
+	if err := f.checkCopiedLoadsReplaced(); err != nil {
+		return err
 	}
 	if f.skippingLoads, err = f.listSkippingLoads(ctx); err != nil {
 		return err

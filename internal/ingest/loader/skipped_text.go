@@ -68,13 +68,13 @@ func hasSkippedBeginning(load client.Load) bool {
 	return len(ranges) > 0 && ranges[0].startOffset == 0
 }
 
-// checkExtractBounds sets f.extractedLoads. It refuses a file that agrees with one of loads and ends after its skipped
-// beginning. Such a file may have a load of its own from when it was shorter, and must not continue that.
+// checkExtractBounds sets f.extractedLoads and f.copiedLoads. Without --replace, it refuses a file that agrees with one of loads and ends after
+// its skipped beginning. Such a file may have a load of its own from when it was shorter, and must not continue that.
 func (f *fileLoad) checkExtractBounds(view inputView, loads []client.Load) error {
-	f.extractedLoads = nil
+	f.extractedLoads, f.copiedLoads = nil, nil
 	for _, load := range loads {
 		switch {
-		case !hasSkippedBeginning(load) || f.config.OnConflict == Replace || !f.file.reachesSkippedText(view, load):
+		case !hasSkippedBeginning(load) || !f.file.reachesSkippedText(view, load):
 		case f.file.precedesStoredText(view, load):
 			f.extractedLoads = append(f.extractedLoads, load)
 		default:
@@ -83,8 +83,22 @@ func (f *fileLoad) checkExtractBounds(view inputView, loads []client.Load) error
 				return err
 			}
 			if found.load.ID != "" || len(found.longerLoads) > 0 {
-				return newSkippedTextRefusal(load)
+				f.copiedLoads = append(f.copiedLoads, load)
 			}
+		}
+	}
+	if len(f.copiedLoads) > 0 && f.config.OnConflict != Replace {
+		return newSkippedTextRefusal(f.copiedLoads[0])
+	}
+	return nil
+}
+
+// checkCopiedLoadsReplaced refuses --replace if it would keep one of f.copiedLoads.
+func (f *fileLoad) checkCopiedLoadsReplaced() error {
+	for _, load := range f.copiedLoads {
+		if load.ID != f.replacedID {
+			return newRefusal("the input is a copy of the pipe of load %s, which --replace cannot swap, because the input has its own load or ends earlier. "+
+				"If the input has every line of that pipe, end the pipe, run retract --load %[1]s, and load the input without --replace", load.ID)
 		}
 	}
 	return nil
@@ -96,19 +110,19 @@ func (f *fileLoad) exceedsExtractBounds(view inputView) bool {
 	return slices.ContainsFunc(f.extractedLoads, func(load client.Load) bool { return !f.file.precedesStoredText(view, load) })
 }
 
-// listSkippingLoads returns the loads of the source's pipes that have skipped text, if the file is a follower's live backlog.
+// listSkippingLoads returns the loads of the source's pipes that have skipped text, if the file is the backlog of a followed log.
 // Its first pass is compared with them to detect a copy, but cannot share a record with them if it lies within that text.
 func (f *fileLoad) listSkippingLoads(ctx context.Context) ([]client.Load, error) {
-	if !f.isServerFile() || !f.isBacklog() {
+	if !f.isBacklog() {
 		return nil, nil
 	}
 	loads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, formatLabel(f.config.Source), pipeLogLabel)
 	return slices.DeleteFunc(loads, func(load client.Load) bool { return len(listSkippedRanges(load)) == 0 || load.Times == nil }), err
 }
 
-// compareSkippingLoads applies rule 2, without the exemption of followed logs, to a pass that is not newer than one of f.skippingLoads.
+// compareSkippingLoads applies rule 2, without the exemption of followed logs, to a later pass that is not newer than one of f.skippingLoads.
 func (f *fileLoad) compareSkippingLoads(ctx context.Context, view inputView, scan overlap.Scan) error {
-	if !slices.ContainsFunc(f.skippingLoads, func(load client.Load) bool { return f.expected.times.Oldest <= load.Times.Newest }) {
+	if f.beginsBacklog() || !slices.ContainsFunc(f.skippingLoads, func(load client.Load) bool { return f.expected.times.Oldest <= load.Times.Newest }) {
 		return nil
 	}
 	input := f.newOverlapInput(view, scan)

@@ -49,7 +49,7 @@ func TestExtractOfSkippedTextIsRefusedOnceItExceedsTheRange(t *testing.T) {
 			pipe.appendText(pipe.getPath("copy.csv"), extract)
 			pipe.runLine("load copy.csv")
 			pipe.appendText(pipe.getPath("copy.csv"), rest)
-			pipe.runLines("load copy.csv ! copy of the pipe", "load --as-new copy.csv ! copy of the pipe")
+			pipe.runLines("load copy.csv ! copy of the pipe", "load --as-new copy.csv ! copy of the pipe", "load --replace copy.csv ! cannot swap")
 		},
 		"second pipe": func(pipe *releasingPipe, extract, rest string) {
 			second := &releasingPipe{scriptRunner: pipe.scriptRunner}
@@ -104,6 +104,9 @@ func TestFollowerOfSkippedTextStopsBeforeTheStoredTextOfThePipe(t *testing.T) {
 			pipe.appendText(path, pipe.getLines(firstTailNumber, firstTailNumber+1))
 			expectedRows := fmt.Sprintf("rows %d..510 gap gap", firstNumber)
 			pipe.runLines("poll 3", expectedRows, "stop", "follow copy.csv", "poll 3", expectedRows, "stop")
+
+			pipe.appendText(path, pipe.getLines(firstTailNumber+1, 510))
+			pipe.runLines("load copy.csv ! "+pipe.load.stored.ID, "load --replace copy.csv ! retract --load "+pipe.load.stored.ID, expectedRows)
 
 			pipe.appendText(pipe.getPath("other.csv"), pipe.getHeader()+formatLines("b", 20, 30))
 			pipe.runLines("follow other.csv", "poll")
