@@ -237,6 +237,9 @@ func (f *fileLoad) findContinuedLoad(ctx context.Context, view inputView, loads 
 	// The copy that a rotation makes may end within a line.
 	view.isFinal = view.isFinal && f.log.start == nil
 	for _, longer := range found.longerLoads {
+		if f.isShared(longer.load) && f.file.reachesSkippedText(view, longer.load) {
+			return match{load: longer.load}, nil // The load lacks rows of a copy, so only its checkpoints identify one.
+		}
 		startOffset := max(longer.verifiedBytes, f.file.released.prefix.length)
 		scan := f.newScan(f.file, view, &f.head, scanRange{startOffset: startOffset, skipsBadRecords: true})
 		if isContained, err := overlap.ContainsRows(ctx, f.config.Cluster, f.table.Table, longer.load, scan); err != nil || isContained {

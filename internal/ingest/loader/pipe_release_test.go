@@ -29,6 +29,7 @@ const (
 // releasingPipe is a followed pipe with a short tail and long lines, whose polls the test makes.
 type releasingPipe struct {
 	*scriptRunner
+	shard     string
 	load      fileLoad
 	lineCount int
 	text      strings.Builder
@@ -44,7 +45,7 @@ func startReleasingPipe(t *testing.T, nodes *testCluster) *releasingPipe {
 func (p *releasingPipe) openPipe() {
 	temporary, err := os.Create(filepath.Join(p.t.TempDir(), "pipe"))
 	require.NoError(p.t, err)
-	p.load = p.newLoader(Config{ChunkBytes: testPipeChunkBytes}).newFileLoad(&input{name: standardInputName, file: temporary, copyDone: make(chan struct{})})
+	p.load = p.newLoader(Config{ChunkBytes: testPipeChunkBytes, Shard: p.shard}).newFileLoad(&input{name: standardInputName, file: temporary, copyDone: make(chan struct{})})
 	p.t.Cleanup(p.load.file.close)
 	p.load.isFollowed, p.load.pipeTailBytes = true, testPipeTailBytes
 }

@@ -71,30 +71,72 @@ func TestExtractOfSkippedTextIsRefusedOnceItExceedsTheRange(t *testing.T) {
 	}
 }
 
+// shortCopyLineCount ends a copy between two checkpoints of the pipe's digest.
+const shortCopyLineCount = 101
+
+var timedPipeStartTime = time.Now().UTC().Add(-time.Hour)
+
+func formatTimedLines(customer string, startNumber, endNumber int) string {
+	var text strings.Builder
+	for number := startNumber; number < endNumber; number++ {
+		fmt.Fprintf(&text, "%s,%s,%d\n", timedPipeStartTime.Add(time.Duration(number)*time.Second).Format(time.RFC3339), customer, number)
+	}
+	return text.String()
+}
+
+// startTimedPipe returns a pipe with times that has stored 500 lines in a table that was then dropped and created again.
+// skipText makes it skip its released lines, and store 10 more.
+func startTimedPipe(t *testing.T, nodes *testCluster, shard string) (pipe *releasingPipe, firstTailNumber int, skipText func()) {
+	const createTable = "sql CREATE TABLE TABLE_NAME (ts timestamptz, customer text, response_bytes bigint)"
+	customer := strings.Repeat("a", testPipeLineBytes)
+	pipe = &releasingPipe{scriptRunner: &scriptRunner{fixture: newFixture(t, nodes)}, shard: shard}
+	pipe.runLine(createTable)
+	pipe.openPipe()
+	require.NoError(t, pipe.storeText("ts,customer,response_bytes\n"+formatTimedLines(customer, 0, 500)))
+	pipe.runLines("sql DROP TABLE TABLE_NAME", createTable)
+	return pipe, pipe.load.file.released.prefix.lineCount - 1, func() { require.NoError(t, pipe.storeText(formatTimedLines(customer, 500, 510))) }
+}
+
+func TestCopyOfSkippedTextIsRefusedUnderAnotherHostNameOrShard(t *testing.T) {
+	shorttest.Skip(t)
+	t.Parallel()
+	nodes := startCluster(t)
+	for name, test := range map[string]struct {
+		shard    string
+		commands []string
+	}{
+		"file":          {"", []string{"load --host=other copy.csv ! was loaded from source"}},
+		"followed file": {"", []string{"follow --host=other copy.csv", "poll 3", "notice was loaded from source", "stop"}},
+		"shard":         {"first", []string{"load --shard=other copy.csv ! which names shard"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pipe, firstTailNumber, skipText := startTimedPipe(t, nodes, test.shard)
+			skipText()
+			path := pipe.getPath("copy.csv")
+			for _, text := range []string{
+				pipe.getHeader() + pipe.getLines(0, shortCopyLineCount),
+				pipe.getLines(shortCopyLineCount, firstTailNumber+1),
+				pipe.getLines(firstTailNumber+1, 510),
+			} {
+				pipe.appendText(path, text)
+				pipe.runLines(test.commands...)
+			}
+			pipe.runLines("accept", fmt.Sprintf("rows %d..510", firstTailNumber))
+		})
+	}
+}
+
 // A pipe with times is exempt from the comparison with followed logs.
 func TestFollowerOfSkippedTextStopsBeforeTheStoredTextOfThePipe(t *testing.T) {
 	shorttest.Skip(t)
 	t.Parallel()
-	const createTable = "sql CREATE TABLE TABLE_NAME (ts timestamptz, customer text, response_bytes bigint)"
-	nodes, startTime := startCluster(t), time.Now().Add(-time.Hour)
-	formatLines := func(customer string, startNumber, endNumber int) string {
-		var text strings.Builder
-		for number := startNumber; number < endNumber; number++ {
-			fmt.Fprintf(&text, "%s,%s,%d\n", startTime.Add(time.Duration(number)*time.Second).Format(time.RFC3339), customer, number)
-		}
-		return text.String()
-	}
+	nodes := startCluster(t)
 	for _, firstNumber := range []int{0, 10} {
 		t.Run(fmt.Sprintf("from line %d", firstNumber), func(t *testing.T) {
 			t.Parallel()
-			pipe := &releasingPipe{scriptRunner: &scriptRunner{fixture: newFixture(t, nodes)}}
-			pipe.runLine(createTable)
-			pipe.openPipe()
-			customer := strings.Repeat("a", testPipeLineBytes)
-			require.NoError(t, pipe.storeText("ts,customer,response_bytes\n"+formatLines(customer, 0, 500)))
-			firstTailNumber := pipe.load.file.released.prefix.lineCount - 1
-			pipe.runLines("sql DROP TABLE TABLE_NAME", createTable)
-			require.NoError(t, pipe.storeText(formatLines(customer, 500, 510)))
+			pipe, firstTailNumber, skipText := startTimedPipe(t, nodes, "")
+			skipText()
 
 			path := pipe.getPath("copy.csv")
 			pipe.appendText(path, pipe.getHeader()+pipe.getLines(firstNumber, 20))
@@ -108,9 +150,9 @@ func TestFollowerOfSkippedTextStopsBeforeTheStoredTextOfThePipe(t *testing.T) {
 			pipe.appendText(path, pipe.getLines(firstTailNumber+1, 510))
 			pipe.runLines("load copy.csv ! "+pipe.load.stored.ID, "load --replace copy.csv ! retract --load "+pipe.load.stored.ID, expectedRows)
 
-			pipe.appendText(pipe.getPath("other.csv"), pipe.getHeader()+formatLines("b", 20, 30))
+			pipe.appendText(pipe.getPath("other.csv"), pipe.getHeader()+formatTimedLines("b", 20, 30))
 			pipe.runLines("follow other.csv", "poll")
-			pipe.appendText(pipe.getPath("other.csv"), formatLines("b", 500, 520))
+			pipe.appendText(pipe.getPath("other.csv"), formatTimedLines("b", 500, 520))
 			pipe.runLines("poll", "total 30")
 		})
 	}
