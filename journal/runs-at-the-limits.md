@@ -37,3 +37,15 @@ Not shown: a retraction during checked queries, several shards of this size, and
 25 machines with 4 cores ran 40 workers each, with `--memory 320MiB`. 960 shards had 90 days, so 86,400 extents. Each shard got a batch a second beside the checked queries.
 A partition cut off one of three zones and the leader until repair had ended. After it healed, 40 workers joined, and a rebalance ran.
 
+| | First run | Second run |
+|---|---|---|
+| Code | `c7899c6d`; the added workers `b22ad4d9` | `f1d2b418` |
+| Answers, all right and without an error | 6,425 | 6,020 |
+| Repair of 56,960 extents, after its delay of 15 minutes | About 4 minutes | 4.7 minutes |
+| Slowest acknowledgement, at the partition | 8.6 s | 8.6 s |
+| Slowest query | 10.9 s, as the partition healed | 3.2 s, during the rebalance |
+| Rebalance | About 75 s | 71 s |
+| Peak RSS of a worker; of a coordinator with 8 GiB | 238; 789 MiB | 258; 804 MiB |
+
+No extent was under-replicated or moving at the end. The queries ran in phases of 20 s, with pauses of 5 to 15 s for their check, so a slower query could have fallen into a pause.
+The extents had about 100 KB of raw data each, so these times show the cost per extent, and not that per byte.
