@@ -74,7 +74,7 @@ type fileLoad struct {
 	extractedLoads []client.Load
 	// copiedLoads are the loads that agree with the file beyond their skipped beginning. It is empty without --replace.
 	copiedLoads []client.Load
-	// skippingLoads is the result of listSkippingLoads.
+	// skippingLoads is the result of listSkippingLoads in the current pass, since a pipe can skip text at any time.
 	skippingLoads []client.Load
 	// storedRejectsOffset is the offset below which an earlier release has stored the rejects.
 	storedRejectsOffset uint64
@@ -197,6 +197,9 @@ func (f *fileLoad) storeView(ctx context.Context, view inputView) error {
 // runPass compares the unstored records of view with the other loads, and stores them.
 func (f *fileLoad) runPass(ctx context.Context, view inputView) (err error) {
 	f.expected, f.end, f.requiresAbsentEnd = expectation{}, overlap.FileEnd{}, false
+	if f.skippingLoads, err = f.listSkippingLoads(ctx); err != nil {
+		return err
+	}
 	scan := f.newUnstoredScan(view)
 	produceChunks := func(consume func(*chunk) error) error { return f.encodeChunks(ctx, view, consume) }
 	if f.isStaged {

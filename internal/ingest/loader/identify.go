@@ -26,7 +26,7 @@ var errAlreadyStored = errors.New("a longer load has the file's records")
 func (f *fileLoad) resetIdentity() {
 	f.source, f.stored, f.head = nil, client.Load{}, head{}
 	f.absentTags, f.listedLoads, f.replacedID, f.lineage, f.isCompared = nil, nil, "", "", false
-	f.pendingSkips, f.extractedLoads, f.copiedLoads, f.skippingLoads = nil, nil, nil, nil
+	f.pendingSkips, f.extractedLoads, f.copiedLoads = nil, nil, nil
 }
 
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
@@ -56,9 +56,6 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 		return newSkippedTextRefusal(found.load)
 	}
 	if err := f.checkCopiedLoadsReplaced(); err != nil {
-		return err
-	}
-	if f.skippingLoads, err = f.listSkippingLoads(ctx); err != nil {
 		return err
 	}
 	if err := f.checkOtherShards(ctx, view, found.load.Offset == 0); err != nil {

@@ -127,6 +127,19 @@ func TestCopyOfSkippedTextIsRefusedUnderAnotherHostNameOrShard(t *testing.T) {
 	}
 }
 
+func TestFollowerThatStartsBeforeAPipeSkipsTextStopsBeforeItsStoredText(t *testing.T) {
+	shorttest.Skip(t)
+	t.Parallel()
+	pipe, firstTailNumber, skipText := startTimedPipe(t, startCluster(t), "")
+	path := pipe.getPath("copy.csv")
+	pipe.appendText(path, pipe.getHeader()+pipe.getLines(0, shortCopyLineCount))
+	pipe.runLines("follow copy.csv", "poll")
+	skipText()
+	pipe.runLine(fmt.Sprintf("rows 0..%d %d..510 gap", shortCopyLineCount, firstTailNumber))
+	pipe.appendText(path, pipe.getLines(shortCopyLineCount, 510))
+	pipe.runLines("poll 3", fmt.Sprintf("rows 0..%d %d..510 gap gap", shortCopyLineCount, firstTailNumber))
+}
+
 // A pipe with times is exempt from the comparison with followed logs.
 func TestFollowerOfSkippedTextStopsBeforeTheStoredTextOfThePipe(t *testing.T) {
 	shorttest.Skip(t)
