@@ -114,15 +114,20 @@ func probeDisk(fs vfs.FS, name string) error {
 }
 
 func readUncachedHeader(fs vfs.FS, name string) ([]byte, error) {
+	return readUncachedSample(fs, name, 0)
+}
+
+// readUncachedSample reads headerBytes from the disk. An offsetPercent of 0 selects the first bytes of the file, and 100 the last.
+func readUncachedSample(fs vfs.FS, name string, offsetPercent int64) ([]byte, error) {
 	file, err := fs.Open(name)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	file.DropCache()
-	header := make([]byte, headerBytes)
-	_, err = file.ReadAt(header, 0)
-	return header, err
+	sample := make([]byte, headerBytes)
+	_, err = file.ReadAt(sample, max(0, file.GetSize()-headerBytes)*offsetPercent/100)
+	return sample, err
 }
 
 // checkHeaders tells a disk that has lost its files from one that only refuses writes, whose copies still count.

@@ -41,43 +41,6 @@ func (s *Store) reportHungRead(extent snapshot.ExtentID, call *vfs.PendingCall, 
 	}
 }
 
-// findHungCopies reads the headers of the undamaged copies after a hung read, which would otherwise find each only by its own timeout.
-// If the next copy after a hung one hangs too, all that remain are reported as damaged without a read, as on a disk whose probe hangs.
-func (s *Store) findHungCopies(ctx context.Context) {
-	reads, hasPreviousAnswered := diskCaller{store: s}, false
-	for _, r := range s.listReplicas() {
-		files := r.listUsedFiles()
-		if r.isDamaged() || len(files) == 0 {
-			continue
-		}
-		err := s.waitForHeaders(ctx, &reads, files)
-		if ctx.Err() != nil {
-			return
-		}
-		if err != nil {
-			_ = r.markDamaged(err) // No reader waits for the error.
-			if hasPreviousAnswered {
-				reads = diskCaller{store: s}
-			}
-		}
-		hasPreviousAnswered = err == nil
-	}
-}
-
-// waitForHeaders returns errDiskTimeout or the error of ctx, unless a read of the header of each of files returns.
-func (s *Store) waitForHeaders(ctx context.Context, reads *diskCaller, files []FileID) error {
-	for _, id := range files {
-		err := reads.runCall(ctx, func() error {
-			_, _ = readUncachedHeader(s.config.FS, s.getPath(id)) // An error is no hang: compaction may have replaced the file.
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // findReadExtent returns the extent of which call reads a file.
 func findReadExtent(call *vfs.PendingCall) (_ snapshot.ExtentID, isRead bool) {
 	extent, _, isExtentFile := splitExtentName(path.Base(call.Name))
