@@ -53,6 +53,9 @@ func (k Key) ListElements() (elements []Value) {
 	return elements
 }
 
+// CountValidElements returns the number of the elements of an array that are not NULL.
+func (k Key) CountValidElements() int { return strings.Count(string(k), elementEnd) }
+
 var elementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 func formatArray(elements []Value, formatElement func(Key) string) string {

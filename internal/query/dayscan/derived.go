@@ -84,6 +84,7 @@ func (d *Day) derive(ctx context.Context, column *plan.DerivedColumn) *Derivatio
 	}
 	derived := &Derivation{Source: FindSource(d.File, column.Inputs[0])}
 	program, err := expression.CompileContext(ctx, column.Expression)
+	defer program.Release()
 	if derived.Source == nil || err != nil {
 		return nil
 	}

@@ -19,6 +19,8 @@ type callSite struct {
 	zone calendar.Zone
 	// meter is set in a Program. An implementation whose work is not linear in its arguments reports to it.
 	meter *workMeter
+	// cache is set in a Program.
+	cache *callCache
 }
 
 type traits uint8
@@ -144,22 +146,4 @@ func hasValidConstantArguments(call *Node) bool {
 	}
 	_, err := EvaluateConstant(call.WithOperands(operands...))
 	return err == nil
-}
-
-// memoize returns parse with a cache of its last result. Patterns, units and zones
-// are usually constants, so they are parsed once per Program.
-func memoize[Result any](parse func(string) (Result, error)) func(string) (Result, error) {
-	var last struct {
-		text    string
-		result  Result
-		err     error
-		isValid bool
-	}
-	return func(text string) (Result, error) {
-		if !last.isValid || text != last.text {
-			last.text, last.isValid = strings.Clone(text), true // The caller may reuse the bytes of text.
-			last.result, last.err = parse(last.text)
-		}
-		return last.result, last.err
-	}
 }

@@ -178,6 +178,12 @@ func joinTexts(texts []string, separator string) (Datum, error) {
 	return newText(strings.Join(texts, separator)), nil
 }
 
+// estimateSetBytes allows for the key of an array, its unescaped elements, and a slot of a half-empty map for each.
+func estimateSetBytes(key string) int {
+	const bytesPerElement = 96
+	return 2*len(key) + bytesPerElement*value.Key(key).CountValidElements()
+}
+
 // newMembershipTest is true if an element is equal, and otherwise NULL if a comparison is.
 func newMembershipTest(site callSite) implementation {
 	elementType := site.Operands[0].Type
@@ -187,7 +193,7 @@ func newMembershipTest(site callSite) implementation {
 		}
 		return element
 	}
-	getSet := memoize(func(key string) (map[Datum]bool, error) {
+	getSet := memoize(site, estimateSetBytes, func(key string) (map[Datum]bool, error) {
 		set := map[Datum]bool{}
 		for _, element := range value.Key(key).ListElements() {
 			set[normalize(NewDatum(elementType, element))] = true
@@ -195,7 +201,9 @@ func newMembershipTest(site callSite) implementation {
 		return set, nil
 	})
 	return func(arguments []Datum) (Datum, error) {
-		switch set, _ := getSet(arguments[1].Text); {
+		switch set, err := getSet(arguments[1].Text); {
+		case err != nil:
+			return Datum{}, err
 		case arguments[0].Valid && set[normalize(arguments[0])]:
 			return newBoolean(true), nil
 		case !arguments[1].Valid || len(set) > 0 && (!arguments[0].Valid || set[Datum{}]):

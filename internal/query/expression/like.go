@@ -168,7 +168,7 @@ func newLikeMatcher(site callSite) implementation {
 	if site.Function != Like {
 		foldCase = site.meter.lowerInScratch
 	}
-	compile := memoize(func(pattern string) (LikePattern, error) { return CompileLikePattern(foldCase(pattern)) })
+	compile := memoize(site, estimateLikePatternBytes, func(pattern string) (LikePattern, error) { return CompileLikePattern(foldCase(pattern)) })
 	return func(arguments []Datum) (Datum, error) {
 		pattern, err := compile(arguments[1].Text)
 		return newBoolean(err == nil && pattern.matchWithMeter(foldCase(arguments[0].Text), site.meter)), err

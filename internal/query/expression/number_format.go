@@ -38,7 +38,7 @@ func (l library) addNumberFormatting() {
 }
 
 func newNumberFormatter(site callSite) implementation {
-	compile := memoize(compileNumberFormat)
+	compile := memoize(site, estimateNameBytes, compileNumberFormat)
 	return func(arguments []Datum) (Datum, error) {
 		format, err := compile(arguments[1].Text)
 		if err != nil {

@@ -3,11 +3,9 @@ package expression
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -28,7 +26,8 @@ type Program struct {
 func Compile(node *Node) (*Program, error) { return CompileContext(context.Background(), node) }
 
 // CompileContext is Compile for a Program that fails soon after ctx is done, also within one evaluation.
-// An evaluation also fails if the reservation of ctx refuses its long text arguments, which is no property of the row.
+// An evaluation also fails if the reservation of ctx refuses its long text arguments or its caches (see IsMemoryError).
+// The caches stay reserved until Release.
 func CompileContext(ctx context.Context, node *Node) (*Program, error) {
 	meter := &workMeter{ctx: ctx}
 	evaluate, err := compileNode(node, meter)
@@ -75,6 +74,7 @@ func EvaluateConstantContext(ctx context.Context, node *Node) (value.Value, erro
 	if err != nil {
 		return value.Value{}, err
 	}
+	defer program.Release()
 	return program.EvaluateRow(nil)
 }
 
@@ -117,7 +117,7 @@ func compileNode(node *Node, meter *workMeter) (evaluator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("compile %s: %w", node.Function, err)
 	}
-	return compileCall(node, instantiateWithCacheLimit(definition, callSite{node, zone, meter}), definition.traits&acceptsNull != 0, operands, meter), nil
+	return compileCall(node, instantiateWithCacheLimit(definition, callSite{Node: node, zone: zone, meter: meter}), definition.traits&acceptsNull != 0, operands, meter), nil
 }
 
 // compileCall evaluates every operand, as PostgreSQL does even after one that is NULL.
@@ -220,7 +220,7 @@ func compileIsolate(evaluate evaluator, meter *workMeter) evaluator {
 
 // isValueError reports whether the row alone causes err, so that every Program of the same expression repeats it.
 func isValueError(err error) bool {
-	if _, isOfNode := errors.AsType[*memory.LimitError](err); isOfNode {
+	if IsMemoryError(err) {
 		return false
 	}
 	code := errcode.Get(err)

@@ -1,6 +1,7 @@
 package expression
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -47,14 +48,15 @@ func (l library) addPatternMatching() {
 func (l library) addRegexpFunction(names string, types signature, apply regexpFunction) {
 	parameterCount := len(types) - 1
 	instantiate := func(site callSite) implementation {
-		compileExact := memoize(func(pattern string) (*pgregexp.Matcher, error) {
+		compileExact := memoize(site, estimateNameBytes, func(pattern string) (*pgregexp.Matcher, error) {
 			return pgregexp.Compile(pattern, false, site.meter.addSteps)
 		})
-		compileFolded := memoize(func(pattern string) (*pgregexp.Matcher, error) {
+		compileFolded := memoize(site, estimateNameBytes, func(pattern string) (*pgregexp.Matcher, error) {
 			return pgregexp.Compile(pattern, true, site.meter.addSteps)
 		})
+		var exactBytes, foldedBytes int
 		return func(arguments []Datum) (Datum, error) {
-			flags, compile := "", compileExact
+			flags, compile, automatonBytes := "", compileExact, &exactBytes
 			if len(arguments) > parameterCount {
 				flags = arguments[parameterCount].Text
 			}
@@ -62,7 +64,7 @@ func (l library) addRegexpFunction(names string, types signature, apply regexpFu
 				return Datum{}, newUnsupportedError("the flags %.80q of %s are not supported", flags, site.Function)
 			}
 			if site.Function == "~*" || strings.LastIndexByte(flags, 'i') > strings.LastIndexByte(flags, 'c') {
-				compile = compileFolded
+				compile, automatonBytes = compileFolded, &foldedBytes
 			}
 			pattern, err := compile(arguments[1].Text)
 			if err != nil {
@@ -70,7 +72,8 @@ func (l library) addRegexpFunction(names string, types signature, apply regexpFu
 			}
 			result, err := apply(pattern, arguments, regexpOptions{isGlobal: strings.Contains(flags, "g"), meter: site.meter})
 			site.meter.lastAutomatonBytes = pattern.EstimateBytes()
-			return result, err
+			// The search adds states, so the size is known only now. Package pgregexp bounds it.
+			return result, cmp.Or(err, site.cache.resizeEntry(automatonBytes, pattern.EstimateBytes()))
 		}
 	}
 	l.addFactory(names, types, 0, instantiate)

@@ -65,8 +65,8 @@ func (l library) addTextFunctions() {
 type trimFunction func(text string, isRemoved func(rune) bool) string
 
 // newTrimmer sorts the characters to remove, because strings.Trim would read all of them for each character of the text.
-func (trim trimFunction) newTrimmer(callSite) implementation {
-	getPredicate := memoize(func(characters string) (func(rune) bool, error) {
+func (trim trimFunction) newTrimmer(site callSite) implementation {
+	getPredicate := memoize(site, newLinearEstimator(1+utf8.UTFMax), func(characters string) (func(rune) bool, error) {
 		sorted := []rune(characters)
 		slices.Sort(sorted)
 		return func(character rune) bool {
@@ -79,7 +79,10 @@ func (trim trimFunction) newTrimmer(callSite) implementation {
 		if len(arguments) > 1 {
 			characters = arguments[1].Text
 		}
-		isRemoved, _ := getPredicate(characters)
+		isRemoved, err := getPredicate(characters)
+		if err != nil {
+			return Datum{}, err
+		}
 		return newText(trim(arguments[0].Text, isRemoved)), nil
 	}
 }
@@ -139,8 +142,9 @@ func repeatText(text string, count int64) (Datum, error) {
 	return newText(strings.Repeat(text, int(max(count, 0)))), nil
 }
 
-func newTranslator(callSite) implementation {
-	getPositions := memoize(func(characters string) (map[string]int, error) {
+func newTranslator(site callSite) implementation {
+	const bytesPerTextByte = 24 // A slot of the map for each character of three bytes, or an element of the split for each byte.
+	getPositions := memoize(site, newLinearEstimator(bytesPerTextByte), func(characters string) (map[string]int, error) {
 		positions := map[string]int{}
 		for index, character := range slices.Backward(strings.Split(characters, "")) {
 			positions[character] = index + 1
@@ -148,7 +152,10 @@ func newTranslator(callSite) implementation {
 		return positions, nil
 	})
 	return func(arguments []Datum) (Datum, error) {
-		positions, _ := getPositions(arguments[1].Text)
+		positions, err := getPositions(arguments[1].Text)
+		if err != nil {
+			return Datum{}, err
+		}
 		characters, replacements := strings.Split(arguments[0].Text, ""), strings.Split(arguments[2].Text, "")
 		for index, character := range characters {
 			if position := positions[character]; position > len(replacements) {

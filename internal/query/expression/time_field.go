@@ -31,9 +31,12 @@ var fractionalFieldScales = map[string]int32{"epoch": 6, "second": 6, "milliseco
 
 func newExtractor(site callSite) implementation {
 	operandType := site.Operands[1].Type
-	normalize := memoize(func(name string) (string, error) { return NormalizeField(name), nil })
+	normalize := memoize(site, estimateNameBytes, func(name string) (string, error) { return NormalizeField(name), nil })
 	return func(arguments []Datum) (Datum, error) {
-		field, _ := normalize(arguments[0].Text)
+		field, err := normalize(arguments[0].Text)
+		if err != nil {
+			return Datum{}, err
+		}
 		number, found := int64(0), false
 		switch {
 		case operandType == value.Interval:

@@ -34,7 +34,7 @@ type timePrinter func(time.Time) string
 
 func newTimeFormatter(site callSite) implementation {
 	hasZone := site.Operands[0].Type == value.Timestamp
-	compile := memoize(func(format string) ([]timePrinter, error) { return compileTimeFormat(format, hasZone) })
+	compile := memoize(site, estimateTimeFormatBytes, func(format string) ([]timePrinter, error) { return compileTimeFormat(format, hasZone) })
 	return func(arguments []Datum) (Datum, error) {
 		printers, err := compile(arguments[1].Text)
 		if err != nil || arguments[1].Text == "" {

@@ -107,9 +107,12 @@ func newBucketFunction(site callSite) implementation {
 }
 
 func newZoneConverter(site callSite) implementation {
-	loadZone := memoize(func(name string) (calendar.Zone, error) { return loadNamedZone(name, site.AcceptedFixedOffset) })
+	loadZone := memoize(site, estimateNameBytes, func(name string) (calendar.Zone, error) { return loadNamedZone(name, site.AcceptedFixedOffset) })
 	return func(arguments []Datum) (Datum, error) {
 		zone, err := loadZone(arguments[0].Text)
-		return newNumber(convertTime(arguments[1].Number, site.Operands[1].Type, site.Type, zone)), err
+		if err != nil {
+			return Datum{}, err
+		}
+		return newNumber(convertTime(arguments[1].Number, site.Operands[1].Type, site.Type, zone)), nil
 	}
 }

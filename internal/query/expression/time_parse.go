@@ -35,7 +35,7 @@ type formatReader struct {
 }
 
 func newTimeParser(site callSite) implementation {
-	split := memoize(func(format string) ([]formatToken, error) {
+	split := memoize(site, estimateTimeFormatBytes, func(format string) ([]formatToken, error) {
 		tokens := splitTimeFormat(format)
 		for _, token := range tokens {
 			if token.pattern != "" && inputFields[token.pattern] == "" {

@@ -38,6 +38,8 @@ type workMeter struct {
 	argumentMemory *memory.Allowance
 	// cachedBytes estimates the caches of all calls. lastAutomatonBytes is set by the running call, if that matches a regular expression.
 	cachedBytes, lastAutomatonBytes int
+	// caches has the parsed size of those caches, which can be a multiple of cachedBytes.
+	caches cacheMemory
 	// lowercaseText is the buffer of lowerInScratch, which thousands of patterns can share.
 	lowercaseText []byte
 }
@@ -80,6 +82,7 @@ func (m *workMeter) addSteps(stepCount int) bool {
 // instantiateWithCacheLimit returns an implementation that drops its cache after each call while those of its Program
 // are too large together. Apart from an automaton, a cache is proportional to the texts of the last call.
 func instantiateWithCacheLimit(function definition, site callSite) implementation {
+	site.cache = &callCache{meter: site.meter}
 	implement, meter, ownBytes := function.instantiate(site), site.meter, 0
 	if len(site.Operands) < 2 || !slices.ContainsFunc(site.Operands, func(operand *Node) bool { return !IsNumber(operand.Type) }) {
 		return implement
@@ -92,6 +95,7 @@ func instantiateWithCacheLimit(function definition, site callSite) implementatio
 			ownBytes += min(len(argument.Text), MaxTextBytes)
 		}
 		if meter.cachedBytes+ownBytes > maxCachedBytes {
+			site.cache.removeEntries()
 			implement, ownBytes = function.instantiate(site), 0
 		}
 		meter.cachedBytes += ownBytes

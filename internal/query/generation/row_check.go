@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -22,7 +21,7 @@ type checkedColumn struct {
 }
 
 // NewRowCheck returns a function that computes the generated columns of table for the last row of vectors. Its badValue says why a worker
-// would refuse that row, and its err is that of ctx. It omits a column whose expression is invalid, which is no fault of a record.
+// would refuse that row, and its err is that of ctx or of its reservation. It omits a column whose expression is invalid, which is no fault of a record.
 func NewRowCheck(ctx context.Context, table *schema.Table, vectors []*batch.Vector) func() (badValue, err error) {
 	var columns []*checkedColumn
 	for _, column := range table.Columns {
@@ -38,6 +37,8 @@ func NewRowCheck(ctx context.Context, table *schema.Table, vectors []*batch.Vect
 		for _, column := range columns {
 			if cause := column.checkLastRow(table, row); cause != nil && ctx.Err() != nil {
 				return nil, ctx.Err()
+			} else if expression.IsMemoryError(cause) {
+				return nil, cause
 			} else if cause != nil {
 				return fmt.Errorf("generated column %q: %w", column.name, cause), nil
 			}
@@ -57,8 +58,7 @@ func compileColumn(ctx context.Context, table *schema.Table, column schema.Colum
 	}
 	checked := &checkedColumn{name: column.Name}
 	checked.result = batch.Batch{RowCount: 1, Vectors: []batch.Vector{{Column: column.ID, Type: column.Type.GetStorageType()}}}
-	// An error is attributed to the record, so it must not depend on the free memory.
-	if checked.program, err = expression.CompileContext(memory.WithReservation(ctx, nil), node); err != nil {
+	if checked.program, err = expression.CompileContext(ctx, node); err != nil {
 		return nil
 	}
 	for _, vector := range vectors {

@@ -86,6 +86,7 @@ func (r *OuterResult) addRows(ctx context.Context, earlierSteps []plan.Step, row
 		}
 	}
 	programs, cells := make([]*expression.Program, len(nodes)), make([]value.Value, len(nodes))
+	defer expression.ReleasePrograms(programs)
 	for index := 0; index < len(nodes) && err == nil; index++ {
 		programs[index], err = expression.CompileContext(ctx, nodes[index].TrimRelabeling())
 	}

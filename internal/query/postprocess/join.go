@@ -63,6 +63,7 @@ func (j *Join) Apply(ctx context.Context, leftRows, rightRows [][]value.Value) (
 		return nil, err
 	}
 	program, err := expression.CompileContext(ctx, j.Condition)
+	defer program.Release()
 	isRightMatched, pair := make([]bool, len(rightRows)), make(row, j.LeftWidth+j.RightWidth)
 	allowance, pacer := memory.NewAllowance(ctx), cpu.NewPacer(ctx)
 	appendPair := func() error {

@@ -227,6 +227,7 @@ func computeCells(ctx context.Context, nodes []*expression.Node, rows []row) ([]
 		for index := 0; index < len(rows) && err == nil; index++ {
 			cells[index*len(nodes)+column], err = evaluator.evaluateCell(program, rows[index])
 		}
+		program.Release()
 		if err != nil {
 			return nil, err
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
@@ -36,6 +37,7 @@ func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row
 		return nil, err
 	}
 	arguments := newLazyCells(ctx, call.Arguments, rows)
+	defer expression.ReleasePrograms(arguments.programs)
 	var aggregated []value.Value
 	if call.Function == "" {
 		aggregated, err = computeArguments(ctx, call.Call, rows)
@@ -52,6 +54,7 @@ func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row
 		current := newPartition(call, arguments, members, splitRuns(members, keys, len(order)))
 		if call.Carry != nil {
 			current.neighborArguments = newLazyCells(ctx, call.Arguments, call.Carry.Neighbors)
+			current.neighborArguments.programs = arguments.programs
 		}
 		if limits != nil {
 			current.findRanges(selectElements(limits, members))

@@ -64,6 +64,7 @@ func (p *planner) translateLookupTest(condition *expression.Node, isNegated bool
 	}
 	input, listKeys := newSlotKeyReader(search)
 	program, err := expression.CompileContext(p.ctx, test)
+	defer program.Release()
 	if input == nil || err != nil {
 		return plan.Predicate{}, false
 	}

@@ -35,7 +35,7 @@ func (w *write) storeWithGeneratedColumns(ctx context.Context, table *catalog.Ta
 	}
 	w.Options.CheckGeneratedColumns(table.Schema)
 	w.Options.NewRowCheck = func(table *schema.Table, vectors []*batch.Vector) logformat.RowCheck {
-		return generation.NewRowCheck(ctx, table, vectors)
+		return generation.NewRowCheck(memory.WithReservation(ctx, w.memory), table, vectors)
 	}
 	return w.parseAndStore(ctx, table)
 }
@@ -95,10 +95,11 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 	if err != nil {
 		return vector, fmt.Errorf("%w: %w", errInvalidGeneration, err)
 	}
-	program, err := expression.CompileContext(memory.WithReservation(ctx, nil), node) // An error is attributed to the record.
+	program, err := expression.CompileContext(memory.WithReservation(ctx, w.memory), node)
 	if err != nil {
 		return vector, err
 	}
+	defer program.Release()
 	var inputs []vectorReader
 	for _, input := range node.ListInputs() {
 		if source := records.FindVector(schema.ColumnID(input.Input)); source != nil {
@@ -112,6 +113,9 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 			row[inputs[position].vector.Column-1] = inputs[position].readNext(index)
 		}
 		result, err := program.Evaluate(row)
+		if expression.IsMemoryError(err) { // It is no fault of the record, which must not be quarantined or get a NULL.
+			return vector, fmt.Errorf("generated column %q: %w", column.Name, err)
+		}
 		if isRejects && ctx.Err() == nil && (err != nil || !fitsColumn(table, column, result)) {
 			result, err = expression.Datum{}, nil
 		}

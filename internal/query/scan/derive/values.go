@@ -91,6 +91,7 @@ func (e *ColumnEvaluation) NewChunkEvaluator(ctx context.Context, evaluationCoun
 // evaluateChunk sets resultNumbers[n] to the number of the result for the inputs codes[0][n], codes[1][n] and so on.
 func (e *ColumnEvaluation) evaluateChunk(ctx context.Context, codes [][]uint32, resultNumbers []uint32) (batch.Vector, error) {
 	evaluator, err := e.NewChunkEvaluator(ctx, len(resultNumbers))
+	defer evaluator.program.Release()
 	values, vectorCodes := &evaluator.results.values, make([][]uint32, len(codes))
 	for start := 0; start < len(resultNumbers) && err == nil; start += expression.VectorSize {
 		end := min(start+expression.VectorSize, len(resultNumbers))
