@@ -29,10 +29,3 @@ func TestBoundOfAnOuterQueryReachesTheNullableSideThroughAGrouping(t *testing.T)
 	_, err := runText(text, newCatalogEnvironment(expiringCatalog{}))
 	knownbug.ExpectFailure(t, "inside expired data", err)
 }
-
-func TestContradictoryRowMembershipReadsNoExpiredData(t *testing.T) {
-	const text = "SELECT count(*) FROM (SELECT ts FROM t WHERE (ts IS NULL OR ts > '2021-09-05 04:00Z') " +
-		"AND (size, latency, size) IN (VALUES (0, 0, 2), (1, 1, 2)) ORDER BY 1 LIMIT 9) q WHERE ts >= '2021-09-05 04:00Z'"
-	_, err := runText(text, newCatalogEnvironment(expiringCatalog{}))
-	knownbug.ExpectFailure(t, "inside expired data", err)
-}

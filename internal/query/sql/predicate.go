@@ -25,6 +25,9 @@ func (p *planner) planFilter(conditions []*expression.Node) {
 	}
 	// The computed conditions come last and in order, because an earlier one may guard a later one against an error.
 	filter := combine(plan.And, append(stored, computed...))
+	if isContradictory(filter, nil) {
+		filter = newTruth(false)
+	}
 	if !isTruth(filter) || filter.Operator == plan.Or {
 		p.query.Filter, p.query.Window = &filter, findWindow(&filter, p.Table)
 	}
