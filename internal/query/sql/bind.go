@@ -264,18 +264,13 @@ var errInvalidStatement = errors.New("the statement is invalid")
 func bindAndRun(ctx context.Context, query *Select, environment Environment) (*Bound, error) {
 	b := newBinder(ctx, environment)
 	b.isDryRun = query.Table != nil && environment.RunSubquery == nil
-	bound, err := b.bindStatement(query)
-	if b.hasFailedIntermediate && !b.isDryRun {
-		if reduced, found, reducedErr := bindWithoutUnreadColumns(ctx, query, environment); found {
-			bound, err = reduced, reducedErr
-		}
-	}
+	bound, err := b.bindDespiteUnreadColumns(query)
 	if slices.Contains(b.avoidableErrors, errcode.Get(err)) {
 		b.ReleaseConstants()
 		isDryRun := b.isDryRun
 		b = newBinder(ctx, environment)
 		b.isDryRun, b.firstPassErr = isDryRun, err
-		bound, err = b.bindStatement(query)
+		bound, err = b.bindDespiteUnreadColumns(query)
 	}
 	// A plan's expansion needs more memory for a small result and evaluates more constants, so it is only a fallback.
 	if b.canPlanExpansion && !b.isDryRun && (errcode.Get(err) == errcode.TooLarge || choice.Force(choice.PlanExpansion)) {

@@ -23,7 +23,7 @@ func checkUnreadLookupColumn(t *testing.T, formatQuery func(divisor string) stri
 }
 
 func TestNestedExistsIsAnsweredBesideAFailingLookupColumn(t *testing.T) {
-	knownbug.ExpectFailure(t, "a system function is not supported", checkUnreadLookupColumn(t, func(divisor string) string {
+	require.NoError(t, checkUnreadLookupColumn(t, func(divisor string) string {
 		return "SELECT count(*) FROM t JOIN (SELECT size AS id, 100 / " + divisor + " AS price FROM objects) prices ON size = id " +
 			"WHERE EXISTS (SELECT 1 FROM generate_series(1, 3) p (n) WHERE p.n = t.size AND EXISTS (SELECT 1 FROM generate_series(1, 3) q (n) WHERE q.n = p.n))"
 	}))

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"context"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -88,22 +87,34 @@ func (b *binder) recordReads(r *relation, positions ...int) {
 	}
 }
 
+// bindDespiteUnreadColumns is bindStatement, followed by bindWithoutUnreadColumns if necessary.
+func (b *binder) bindDespiteUnreadColumns(query *Select) (*Bound, error) {
+	bound, err := b.bindStatement(query)
+	if b.hasFailedIntermediate && !b.isDryRun {
+		if reduced, found, reducedErr := b.bindWithoutUnreadColumns(query); found {
+			return reduced, reducedErr
+		}
+	}
+	return bound, err
+}
+
 // bindWithoutUnreadColumns binds query again after a value has made an intermediate result fail, because PostgreSQL
 // does not compute a column that nothing reads. Dry runs collect the read columns, one level of nesting at a time.
 // A real run is valid only if it adds none, which proves that it has read no omitted column. found is false if no run was valid.
-func bindWithoutUnreadColumns(ctx context.Context, query *Select, environment Environment) (_ *Bound, found bool, _ error) {
+// The passes have new binders with the firstPassErr of b, and the valid one adds its avoidableErrors to those of b.
+func (b *binder) bindWithoutUnreadColumns(query *Select) (_ *Bound, found bool, _ error) {
 	const maxPassCount = 64
 	readColumns, isDryRun := map[intermediateColumn]bool{}, true
 	for range maxPassCount {
-		b, knownCount := newBinder(ctx, environment), len(readColumns)
-		if b.readColumns, b.isDryRun = readColumns, isDryRun; isDryRun {
-			b.ignoresRetention = true // The bound of the time may be a placeholder.
-		}
-		bound, err := b.bindStatement(query)
+		pass, knownCount := newBinder(b.ctx, b.Environment), len(readColumns)
+		pass.readColumns, pass.isDryRun, pass.firstPassErr = readColumns, isDryRun, b.firstPassErr
+		pass.ignoresRetention = isDryRun // The bound of the time may be a placeholder.
+		bound, err := pass.bindStatement(query)
 		if len(readColumns) == knownCount && !isDryRun {
+			b.avoidableErrors = append(b.avoidableErrors, pass.avoidableErrors...)
 			return bound, true, err
 		}
-		b.ReleaseConstants()
+		pass.ReleaseConstants()
 		isDryRun = len(readColumns) > knownCount
 	}
 	return nil, false, nil
