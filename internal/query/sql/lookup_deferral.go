@@ -37,10 +37,10 @@ func isDeferrable(node *expression.Node) bool {
 	return !remainder.Contains(func(part *expression.Node) bool { return part.Type == value.WideInteger })
 }
 
-// replaceCells is ReplaceInputs, except that a sum of integers is replaced together with its cast to numeric.
+// replaceCells is ReplaceInputs, except that a sum of integers is replaced together with its cast.
 func replaceCells(node *expression.Node, replace func(cell *expression.Node) *expression.Node) *expression.Node {
 	return node.Rewrite(func(part *expression.Node) *expression.Node {
-		if part.Input > 0 || isIntegerSum(part) && part.Operands[0].Input > 0 {
+		if part.Input > 0 || part.IsCall(expression.Cast) && part.Operands[0].Type == value.WideInteger && part.Operands[0].Input > 0 {
 			return replace(part)
 		}
 		return nil

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,9 +35,13 @@ func TestJoinIgnoresAnErrorInAnUnreadColumnOfAUnion(t *testing.T) {
 }
 
 func TestJoinIgnoresAnErrorInAnUnreadSum(t *testing.T) {
-	for _, column := range []string{"sum(size::integer) / sum(%s::integer)", "sum(100 / %s)"} {
-		knownbug.ExpectFailure(t, "division by zero", checkUnreadLookupColumn(t, func(divisor string) string {
-			return "SELECT count(*) FROM t JOIN (SELECT size AS id, " + fmt.Sprintf(column, divisor) + " AS price FROM objects GROUP BY 1) prices ON size = id"
-		}))
-	}
+	knownbug.ExpectFailure(t, "division by zero", checkUnreadLookupColumn(t, func(divisor string) string {
+		return "SELECT count(*) FROM t JOIN (SELECT size AS id, sum(100 / " + divisor + ") AS price FROM objects GROUP BY 1) prices ON size = id"
+	}))
+}
+
+func TestJoinIgnoresAnErrorInAnUnreadQuotientOfSums(t *testing.T) {
+	require.NoError(t, checkUnreadLookupColumn(t, func(divisor string) string {
+		return "SELECT count(*) FROM t JOIN (SELECT size AS id, sum(size::integer) / sum(" + divisor + "::integer) AS price FROM objects GROUP BY 1) prices ON size = id"
+	}))
 }
