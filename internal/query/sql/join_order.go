@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -12,8 +13,9 @@ import (
 
 // findJoinOrderError returns the relation.joinOrderErr of a join of left and right for which choose has returned probing.
 func (b *binder) findJoinOrderError(left, right, probing *relation, choose func(*binder) *relation) error {
-	// The memory decides whether a lookup is too large, and a purge can make it expired.
-	if errcode.Get(b.firstPassErr) == errcode.TooLarge || b.firstPassErr != nil && (b.isPartial(left) || b.isPartial(right)) {
+	// The memory can decide whether a lookup is too large, and a purge can make it expired.
+	mayDependOnMemory := errcode.Get(b.firstPassErr) == errcode.TooLarge && !errors.Is(b.firstPassErr, errExcessOverlap)
+	if mayDependOnMemory || b.firstPassErr != nil && (b.isPartial(left) || b.isPartial(right)) {
 		original := *b
 		original.firstPassErr = nil
 		if choose(&original) != probing {

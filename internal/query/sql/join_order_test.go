@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -72,4 +73,35 @@ func TestSmallerTableIsTheLookupIfTheLargerOneIsRefused(t *testing.T) {
 	requireRows(t, environment, "SELECT point, count(*)"+join+" GROUP BY 1", "1 | 1", "2 | 2")
 	_, err := runText("SELECT point, url"+join+" LIMIT 1", environment)
 	require.ErrorContains(t, err, "the lookup exceeds the memory", "the other side could select another row")
+}
+
+func TestUngroupedJoinUsesTheSmallerTableIfTheRangesOfTheLargerOneOverlapTooMuch(t *testing.T) {
+	const nestedRangeCount = 4100 // Its square exceeds maxLookupMatches.
+	environment := newCatalogEnvironment(purgedCatalog{recordCount: 100, isComplete: true})
+	runSubquery, lookupCount := environment.RunSubquery, 0
+	environment.RunSubquery = func(ctx context.Context, query *plan.Query) ([][]value.Value, error) {
+		if query.Table != testTable.ID || query.Records == nil || !query.Records.IsLookup {
+			return runSubquery(ctx, query)
+		}
+		lookupCount++
+		var rows [][]value.Value
+		for size := range int64(nestedRangeCount) {
+			rows = append(rows, []value.Value{value.NewInt(size)})
+		}
+		return rows, nil
+	}
+	const points = "(SELECT size AS point FROM objects WHERE size < 3) o ON point BETWEEN 0 - size AND size"
+	expected, err := runText("SELECT point, size FROM (SELECT size FROM t) t LEFT JOIN "+points+" WHERE point IS NOT NULL ORDER BY 1, 2", environment)
+	require.NoError(t, err)
+	require.NotEmpty(t, expected)
+	actual, err := runText("SELECT point, size FROM (SELECT size FROM t) t JOIN "+points+" ORDER BY 1, 2", environment)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	require.Equal(t, 1, lookupCount)
+
+	// The memory of the matches is not reserved, and the workers send only the records that have one.
+	ctx := memory.WithReservation(t.Context(), memory.NewBudget(32<<20).NewReservation(memory.Query, "the query"))
+	bound, err := Bind(ctx, parseQueryText(t, "SELECT point, size FROM (SELECT size FROM t) t JOIN "+points), environment)
+	require.NoError(t, err)
+	require.NotNil(t, bound.Query.Filter)
 }

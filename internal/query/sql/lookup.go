@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 
@@ -122,6 +123,9 @@ const matchBytes = 8
 // maxLookupMatches bounds the sum of the rows of all slots, which overlapping ranges make quadratic.
 const maxLookupMatches = 16 * plan.MaxLookupRows
 
+// errExcessOverlap is in the chain of the error for a lookup beyond maxLookupMatches. Only the rows decide that, and not the memory.
+var errExcessOverlap = errors.New("the ranges of a JOIN overlap too much")
+
 // lookupBuilder turns rows into a lookup. It keeps its first error in the binder.
 type lookupBuilder struct {
 	*binder
@@ -164,6 +168,9 @@ func (l *lookupBuilder) appendElement(writer *expression.ListWriter, element val
 func (l *lookupBuilder) buildLookup(columnCount int) *lookup {
 	events := l.listEvents()
 	l.Fail(cpu.SortFunc(l.ctx, events, func(a, b keyEvent) int { return cmp.Or(strings.Compare(a.key, b.key), cmp.Compare(a.row, b.row)) }))
+	if l.keys.hasRange() {
+		l.checkOverlap(events)
+	}
 	l.addSlots(events)
 	built := &lookup{keys: l.slotKeys.Finish()}
 	l.slotKeys = expression.ListWriter{}
@@ -271,6 +278,25 @@ func (l *lookupBuilder) newRangeReader() func([]value.Value) (start, end string)
 	return func(row []value.Value) (start, end string) { return readStart(row), readEnd(row) }
 }
 
+// checkOverlap enforces maxLookupMatches before any match is reserved. events are sorted.
+func (l *lookupBuilder) checkOverlap(events []keyEvent) {
+	activeCount, matchCount := 0, 0
+	for index := 0; index < len(events) && l.Err == nil; index++ {
+		event := events[index]
+		if event.isEnd {
+			activeCount--
+		} else {
+			activeCount++
+		}
+		if index+1 == len(events) || events[index+1].key != event.key {
+			matchCount += activeCount
+		}
+		if matchCount > maxLookupMatches {
+			l.Fail(newTooLargeError("%w: %d rows match at the key %s", errExcessOverlap, activeCount, l.describeKey(l.rows[event.row])))
+		}
+	}
+}
+
 // addSlots adds a slot for each distinct key of events, which are sorted.
 func (l *lookupBuilder) addSlots(events []keyEvent) {
 	var active, previous []int32
@@ -285,9 +311,7 @@ func (l *lookupBuilder) addSlots(events []keyEvent) {
 		l.appendElement(&l.slotKeys, value.Value{Key: value.Key(event.key), Valid: len(active) > 0})
 		l.matches = append(l.matches, active...)
 		l.slotEnds = append(l.slotEnds, int32(len(l.matches)))
-		if l.reserve(matchBytes * (len(active) + 1)); len(l.matches) > maxLookupMatches {
-			l.Fail(newTooLargeError("the ranges of a JOIN overlap too much: %d rows match at the key %s", len(active), l.describeKey(l.rows[event.row])))
-		}
+		l.reserve(matchBytes * (len(active) + 1))
 		if !l.keys.hasRange() {
 			active = active[:0]
 		}

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -165,6 +166,10 @@ func (m *matcher) addInnerMatch(r *relation) (row *expression.Node) {
 	m.addFilter(r, m.Call(expression.And, m.guards...))
 	if row = m.findSlot(); m.lookup.rowLists != nil {
 		m.addFilter(r, m.newNotNullTest(row))
+		// The ranges that a lookup could not hold are now residuals. Without this test, every record would travel to the expansion.
+		if len(m.residuals) > 0 && (errors.Is(m.firstPassErr, errExcessOverlap) || choice.Force(choice.FilterUnmatched)) {
+			m.addFilter(r, m.testAnyRow(row))
+		}
 		row = m.addRowExpansion(r, m.listRows(row))
 	}
 	m.addFilter(r, m.testRow(row))

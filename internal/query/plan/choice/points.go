@@ -27,6 +27,7 @@ var (
 var (
 	SwapJoinSides      = newPoint("swap the sides of a join")
 	JoinOnCoordinator  = newPoint("join records on the coordinator")
+	FilterUnmatched    = newPoint("drop the rows without a match before a join repeats them")
 	DeferLookupColumn  = newPoint("evaluate a column of a lookup after the join")
 	FilterNullableSide = newPoint("filter the nullable side of a join by WHERE")
 	ManyEarlyGroups    = newPoint("aggregate before a join despite many groups")
