@@ -51,6 +51,19 @@ On 8 worker processes with 1,200,000 records, 300,000 URLs and 5% NULLs, all wor
 | One key | 20,970 | 12,999 | 52 | 50 |
 | The same three without NULLs | 10,025, 15,417, 9,908 | 9,852, 17,185, 10,027 | 124, 36, 26 | 132, 35, 28 |
 
+## A lower bound
+
+A task that has only NULLs for a key must establish that another task has a value for exactly that key. A test of equality that never errs transfers as many bits as the key has, so each such pair costs one full key, whatever the protocol.
+A model of the tables above, with 10,000 URLs of 16 random bytes each, gives:
+
+| Workers | NULLs | Pairs of a task and a key without a value | Their bytes, in percent of the raw size | Measured above, one key |
+|--:|--:|--:|--:|--:|
+| 20 | 30% | 20,157 | 0.48 | 1.05 |
+| 100 | 10% | 19,635 | 0.47 | 2.16 |
+| 100 | 30% | 61,863 | 1.49 | 4.48 |
+
+So a better protocol could move the limit by a factor of 2 to 5, and there was no time for one. Only an answer that rests on digests could remove it.
+
 ## Conditions
 
 | Step | Keeps the answer if | Checked by |

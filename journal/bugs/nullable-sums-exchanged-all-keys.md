@@ -9,4 +9,4 @@
 - **Cost:** None without NULLs. A ranking of groups with NULLs takes at least one more round, and 8 more in the second example.
 - **Open:** If fewer than k sums are NULL, each key travels once for each task that has only NULLs for it. That is 1.1% in `TestTwoKeyRankingOfANullableSumSendsUnderOnePercent`, with 20% NULLs,
   and 2 to 5% with 10% NULLs on workers of 10,000 records. Fewer bytes would require refuting a candidate by a digest.
-- **Attempts:** None is recorded for fewer than k NULL sums.
+- **Attempts:** [Shorter messages](../null-sums.md#options) took the example of the test from 20,702 to 15,230 bytes, of which 13,276 are allowed. [No search that compares full keys](../null-sums.md#a-lower-bound) keeps 1% on all such tables.
