@@ -41,7 +41,8 @@ type accessLogSyntax struct {
 	// names has the layout's fields, followed by the fields that are derived from them.
 	names []string
 	// derivations fill the cells of the derived fields.
-	derivations []func(splitter *accessLogSplitter)
+	derivations     []func(splitter *accessLogSplitter)
+	timeRepetitions []timeRepetition
 	// sourceIndexes[i] lists the layout's fields that names[i] is taken from.
 	sourceIndexes [][]int
 	// isFieldStored[i] is set if the layout's field i fills a column.
@@ -231,6 +232,7 @@ func (s *accessLogSyntax) addDeclaredTimes(binder *binder) (err error) {
 		} else if !declared.hasTimeOfDay() {
 			name, err = name+"_date", newInputError("the time in --log-format has no hour and minute")
 		}
+		s.timeRepetitions = append(s.timeRepetitions, declared.listRepetitions(s.layout.fields)...)
 		cellIndex, used := s.addCell(name, declared.fieldIndexes...), declared
 		if binder.options.HasEarlierTimes {
 			used = declared.selectFirstField()
@@ -296,6 +298,9 @@ func (s *accessLogSplitter) splitRecord(record []byte) ([]cell, error) {
 		return nil, err
 	}
 	if err := s.checkFreeText(record); err != nil {
+		return nil, err
+	}
+	if err := s.checkTimeRepetitions(); err != nil {
 		return nil, err
 	}
 	for _, derive := range s.derivations {
