@@ -24,6 +24,9 @@ func TestConsecutiveJSONObjectsOnOneLineAreInferred(t *testing.T) {
 		{object + "\n" + truncated + object + "\n" + object + "\n", 2, 1},
 		{object + "\n" + object + truncated + "\n" + object + "\n", 2, 1},
 		{object + "\n" + object + object + " x\n", 1, 1},
+		{object + `{"object_id": "/\xE4\\x", "size": 1}` + "\n", 2, 0},
+		{`{"object_id": "/\xE4", "size": 1}` + object, 2, 0},
+		{object + "\n" + object + `{"object_id": "/\xG4", "size": 1}` + "\n", 1, 1},
 	} {
 		input := []byte(example.input)
 		for _, format := range []Format{JSON, NDJSON, InferFormat("delivery", input, &Options{})} {
@@ -35,6 +38,13 @@ func TestConsecutiveJSONObjectsOnOneLineAreInferred(t *testing.T) {
 			require.Len(t, result.Rejects, example.rejectCount, example.input)
 		}
 	}
+}
+
+func TestByteEscapeIsAcceptedInADiscardedNestedValue(t *testing.T) {
+	body := `{"object_id": "/\xE4", "size": 1, "headers": {"agent": ["\xE4"]}}`
+	result, err := ParseBody([]byte(body), NDJSON, pairTable, parseQuery(t, "ignore=headers"))
+	require.NoError(t, err)
+	require.Equal(t, []string{`/\xE4|1`}, listRows(t, pairTable, result.Batch))
 }
 
 func TestFileOfConsecutiveJSONObjectsIsDividedWithoutLines(t *testing.T) {

@@ -3,7 +3,6 @@ package logformat
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"slices"
 	"strings"
 )
@@ -325,7 +324,7 @@ func (s *jsonSplitter) scanCell(record []byte, offset int) (cell, int) {
 		}
 		return cell{kind: decodedCell, text: s.unescaped[start:]}, end
 	case '{', '[':
-		if end := skipValue(record, offset); end >= 0 && json.Valid(record[offset:end]) {
+		if end := skipValue(record, offset); end >= 0 && isValidJSON(record[offset:end]) {
 			return cell{kind: nestedCell, text: record[offset:end]}, end
 		}
 		return cell{}, -1

@@ -2,7 +2,6 @@ package logformat
 
 import (
 	"bytes"
-	"encoding/json"
 )
 
 // cloudflareAliases names the fields of Logpush's http_requests data set. A job selects any subset of them.
@@ -51,7 +50,7 @@ func inferJSONFormat(head []byte) Format {
 // findFirstValidLine returns the first line of head that is JSON after its header, or else head.
 func findFirstValidLine(head []byte) []byte {
 	for line := range bytes.Lines(head) {
-		if message := getMessage(line); json.Valid(message) {
+		if message := getMessage(line); isValidJSON(message) {
 			return message
 		}
 	}

@@ -1,9 +1,6 @@
 package logformat
 
-import (
-	"bytes"
-	"encoding/json"
-)
+import "bytes"
 
 // skipValidObject returns the offset after the object at offset and the whitespace that follows it, or -1 if no valid object begins there.
 func skipValidObject(data []byte, offset int) int {
@@ -11,7 +8,7 @@ func skipValidObject(data []byte, offset int) int {
 		return -1
 	}
 	end := skipValue(data, offset)
-	if end < 0 || !json.Valid(data[offset:end]) {
+	if end < 0 || !isValidJSON(data[offset:end]) {
 		return -1
 	}
 	return skipSpace(data, end)

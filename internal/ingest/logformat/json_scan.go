@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"encoding/json"
 	"math/bits"
 	"strings"
 	"unicode/utf16"
@@ -170,6 +171,15 @@ func hasByteEscape(text []byte) bool {
 	}
 	_, err := hex.Decode(make([]byte, 1), text[2:byteEscapeLength])
 	return err == nil
+}
+
+// isValidJSON is json.Valid, but also accepts the escapes of hasByteEscape.
+func isValidJSON(text []byte) bool {
+	// That turns each such escape into \u00NN. Any other occurrence stays as valid or invalid as it is.
+	if bytes.Contains(text, []byte(`\x`)) {
+		text = bytes.ReplaceAll(text, []byte(`\x`), []byte(`\u00`))
+	}
+	return json.Valid(text)
 }
 
 // parseUnicodeEscape returns the code unit of the \uXXXX at the start of text, or -1.

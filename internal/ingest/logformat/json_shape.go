@@ -42,7 +42,7 @@ func startsWithValidValue(data []byte) bool {
 		return false
 	}
 	end := skipValue(data, start)
-	return end >= 0 && json.Valid(data[start:end])
+	return end >= 0 && isValidJSON(data[start:end])
 }
 
 // mayHaveMisleadingFirstLine reports whether body may be lines, although its first line has selected another shape.
@@ -71,7 +71,7 @@ func (p *Parser) prefersLines(body []byte, lines, document Result) bool {
 func (p *Parser) continuesWithLines(rest []byte) bool {
 	for line := range bytes.SplitSeq(rest, []byte{p.newline}) {
 		if bytes.HasPrefix(line, []byte("{")) {
-			return json.Valid(line)
+			return isValidJSON(line)
 		}
 	}
 	return false

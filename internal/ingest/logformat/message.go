@@ -2,7 +2,6 @@ package logformat
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -143,7 +142,7 @@ func (p *MessageParser) findShape(message []byte) jsonShape {
 	case message[0] != '{':
 	case measureWrapperOpening(message) > 0 && startsWithWrapper(message) && findName(p.options.IgnoredFields, "records") < 0:
 		return wrappedShape
-	case len(rest) > 0 && (bytes.HasSuffix(bytes.TrimSpace(firstLine), []byte("{")) || json.Valid(message)):
+	case len(rest) > 0 && (bytes.HasSuffix(bytes.TrimSpace(firstLine), []byte("{")) || isValidJSON(message)):
 		return objectsShape
 	}
 	return linesShape
