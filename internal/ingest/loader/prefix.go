@@ -49,6 +49,7 @@ func newPrefix() *prefix { return &prefix{hash: sha256.New()} }
 
 func (p *prefix) clone() (*prefix, error) {
 	cloned := *p
+	cloned.checkpoints = slices.Clone(p.checkpoints)
 	var err error
 	cloned.hash, err = p.hash.(hash.Cloner).Clone()
 	return &cloned, err
