@@ -48,7 +48,7 @@ func (f *fixture) loadObjectOfRelease040(content string) {
 
 func TestCopyOfAnObjectOfRelease040IsRefusedWithOtherLineTerminators(t *testing.T) {
 	s3Client, cluster, text := s3test.Start(t), startCluster(t), formatRecords(1, 10)
-	texts := []string{text, "\ufeff" + text, strings.TrimSpace(text), "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n")}
+	texts := []string{text, "\ufeff" + text, strings.TrimSpace(text), "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"), strings.ReplaceAll(text, "\n", "\r")}
 	for index, original := range texts {
 		f := newFixture(t, s3Client, cluster, fmt.Sprint("terminators", index))
 		f.loadObjectOfRelease040(original)
@@ -58,6 +58,13 @@ func TestCopyOfAnObjectOfRelease040IsRefusedWithOtherLineTerminators(t *testing.
 		f.loadObjects()
 		f.checkIDs(f, 1, 20)
 	}
+
+	t.Run("copy with CR alone", func(t *testing.T) {
+		f := newFixture(t, s3Client, cluster, "carriage_returns")
+		f.loadObjectOfRelease040(text)
+		f.putObject("b", strings.ReplaceAll(text, "\n", "\r"))
+		f.checkLoadFails(copyNotice)
+	})
 
 	t.Run("file with comments", func(t *testing.T) {
 		f := newFixture(t, s3Client, cluster, "comments")

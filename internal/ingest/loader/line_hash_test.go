@@ -29,7 +29,7 @@ func TestLineHashIsIndependentOfChunksAndTerminators(t *testing.T) {
 func TestVariantHashesAreIndependentOfChunks(t *testing.T) {
 	const text = "a\r\n\r\nb\r\n"
 	for offset := range len(text) {
-		hasher := newVariantHasher()
+		hasher := newVariantHasher(false)
 		hasher.addText([]byte(text[:offset]))
 		hasher.addText([]byte(text[offset:]))
 		hashes := hasher.listTextHashes()

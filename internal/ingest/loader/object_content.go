@@ -131,7 +131,7 @@ func (o *objectLoad) hashRecords(view inputView) (textHashes []string, lineHash 
 	source := newTextSource(o.file, &o.head, defaultChunkBytes, newPrefix())
 	source.lines = &lineHasher{}
 	if o.table.ID < schema.MinRandomTableID {
-		source.lines.variants = newVariantHasher()
+		source.lines.variants = newVariantHasher(o.head.parser.EndsLinesWithCR())
 	}
 	source.lines.addText(bytes.TrimPrefix(o.head.data[:o.head.parser.GetHeaderLength()], []byte(byteOrderMark)))
 	err := source.readChunks(view, func(next *chunk) error {

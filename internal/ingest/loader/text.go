@@ -84,7 +84,7 @@ func (s *textSource) readChunks(view inputView, yield func(*chunk) error) error 
 	// pending holds the bytes that have been read and are not consumed.
 	var pending []byte
 	for readBytes, isAtEnd := s.chunkBytes, false; ; {
-		if missing := readBytes - len(pending); missing > 0 && !isAtEnd {
+		if missing := readBytes + s.parser.GetLookaheadBytes() - len(pending); missing > 0 && !isAtEnd {
 			if pending, isAtEnd, err = s.readMore(content, pending, missing, view); err != nil {
 				return err
 			}
@@ -96,15 +96,17 @@ func (s *textSource) readChunks(view inputView, yield func(*chunk) error) error 
 			// A writer may yet continue after the NUL bytes that a crash has left.
 			pending = s.parser.TrimFinalPadding(pending)
 		}
-		recordEnds := s.parser.AppendRecordEnds(nil, pending, isAtEnd && view.isFinal)
+		isFinal := isAtEnd && view.isFinal
+		recordEnds := s.listRecordEnds(pending, readBytes, isFinal)
 		switch {
 		case len(recordEnds) > 0:
 			length := recordEnds[len(recordEnds)-1]
-			if err := yield(s.cutChunk(pending[:length], recordEnds, view)); err != nil {
+			lookahead := logformat.Lookahead{Text: pending[length:], IsFinal: isFinal}
+			if err := yield(s.cutChunk(pending[:length], recordEnds, lookahead, view)); err != nil {
 				return err
 			}
 			pending, readBytes = pending[length:], s.chunkBytes
-		case isAtEnd && view.isFinal:
+		case isFinal:
 			s.isWithinRecord = false
 			return s.parser.CheckTrailer(pending, s.lineCount+1)
 		case len(pending) > headBytes && s.parser.MeasurePadding(pending) > 0:
@@ -118,6 +120,21 @@ func (s *textSource) readChunks(view inputView, yield func(*chunk) error) error 
 			readBytes = 2 * max(readBytes, len(pending))
 		}
 	}
+}
+
+// listRecordEnds returns the ends of the records of the next chunk. If the parser needs a lookahead, that
+// chunk ends within the first readBytes of pending, or has only one record.
+func (s *textSource) listRecordEnds(pending []byte, readBytes int, isFinal bool) []int {
+	if s.parser.GetLookaheadBytes() == 0 || len(pending) <= readBytes {
+		return s.parser.AppendRecordEnds(nil, pending, isFinal)
+	}
+	if ends := s.parser.AppendRecordEnds(nil, pending[:readBytes], false); len(ends) > 0 {
+		return ends
+	}
+	if end := s.parser.FindRecordEnd(pending, isFinal); end > 0 {
+		return []int{end}
+	}
+	return nil
 }
 
 // readMore returns a new buffer with pending and up to count more bytes. Earlier chunks still use the old one.
@@ -191,7 +208,7 @@ func (s *textSource) noteConsumed(data []byte) {
 }
 
 // cutChunk consumes data, whose records end at recordEnds.
-func (s *textSource) cutChunk(data []byte, recordEnds []int, view inputView) *chunk {
+func (s *textSource) cutChunk(data []byte, recordEnds []int, lookahead logformat.Lookahead, view inputView) *chunk {
 	startOffset, firstLine := s.length, s.lineCount+1
 	checkpointCount := maxCheckpointCount
 	if !view.isFinal {
@@ -216,7 +233,7 @@ func (s *textSource) cutChunk(data []byte, recordEnds []int, view inputView) *ch
 	}
 	next.parse = func() (logformat.Result, error) {
 		next.computeDigest()
-		return s.parser.ParseChunk(data, firstLine)
+		return s.parser.ParseChunkWithLookahead(data, firstLine, lookahead)
 	}
 	return next
 }

@@ -21,9 +21,28 @@ type quoteState struct {
 	mayCloseField bool
 }
 
+// Lookahead is the input after a chunk, in which a malformed field of that chunk may end.
+type Lookahead struct {
+	Text []byte
+	// IsFinal is set if the input ends with Text.
+	IsFinal bool
+}
+
+// GetLookaheadBytes returns the length that Lookahead.Text needs, unless the input ends earlier.
+func (p *Parser) GetLookaheadBytes() int {
+	if syntax, isCSV := p.syntax.(*csvSyntax); isCSV && p.options.Quarantine && syntax.mayContinueAfterStrayQuote() {
+		return MaxRecordBytes
+	}
+	return 0
+}
+
+// mayContinueAfterStrayQuote is false for TSV, whose writers usually quote nothing, so that a stray quote is no evidence of a field.
+func (s *csvSyntax) mayContinueAfterStrayQuote() bool { return s.delimiter != '\t' }
+
 // ambiguityFinder examines the bad records of one chunk, in ascending order.
 type ambiguityFinder struct {
 	*Parser
+	lookahead Lookahead
 	// hasSearched is set once the last quote that can close a field has been passed, so that the search is linear.
 	hasSearched bool
 }
@@ -39,20 +58,24 @@ func (f *ambiguityFinder) findAmbiguousLines(data []byte, recordLength int) (len
 	switch state := syntax.examineQuotes(record); {
 	case state.isOpen && bytes.IndexByte(record, syntax.newline) >= 0:
 		return len(data), errOpenQuote
-	case !state.isStray || f.hasSearched || syntax.delimiter == '\t': // Writers of TSV usually quote nothing, so a stray quote is no evidence of a field.
+	case !state.isStray || f.hasSearched || !syntax.mayContinueAfterStrayQuote():
 		return 0, nil
 	}
 	f.hasSearched = true
-	if continuedLength := syntax.measureContinuation(data[recordLength:]); continuedLength > 0 {
+	if continuedLength := syntax.measureContinuation(data[recordLength:], true); continuedLength > 0 {
 		return recordLength + continuedLength, errUnmatchedQuote
+	}
+	if syntax.measureContinuation(f.lookahead.Text, f.lookahead.IsFinal) > 0 {
+		return len(data), errUnmatchedQuote
 	}
 	return 0, nil
 }
 
 // measureContinuation returns the length of data up to the last record that may close an earlier field, or 0.
-func (s *csvSyntax) measureContinuation(data []byte) (length int) {
+// An unterminated record counts only if isFinal.
+func (s *csvSyntax) measureContinuation(data []byte, isFinal bool) (length int) {
 	for offset, hasOpenField := 0, false; ; {
-		start, end := s.findRecord(data[offset:], true)
+		start, end := s.findRecord(data[offset:], isFinal)
 		if end == 0 {
 			return length
 		}

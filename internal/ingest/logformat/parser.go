@@ -91,7 +91,7 @@ func ParseBody(body []byte, format Format, table *schema.Table, options Options)
 func (p *Parser) parseBody(body []byte) (Result, error) {
 	p.requireAbsentFields(body)
 	header, records := body[:p.headerLength], body[p.headerLength:]
-	result, trailer, err := p.parseRecords(records, 1+p.CountLines(header), true)
+	result, trailer, err := p.parseRecords(records, 1+p.CountLines(header), true, Lookahead{})
 	if err != nil {
 		return Result{}, err
 	}
@@ -175,6 +175,9 @@ func (p *Parser) IsAccessLog() bool { return p.isAccessLog }
 // GetHeaderLength returns the offset in the input at which the records begin.
 func (p *Parser) GetHeaderLength() int { return p.headerLength }
 
+// EndsLinesWithCR reports whether the line terminator of the input is a carriage return alone.
+func (p *Parser) EndsLinesWithCR() bool { return p.newline == '\r' }
+
 // CountLines returns the number of line terminators in data.
 func (p *Parser) CountLines(data []byte) int { return bytes.Count(data, []byte{p.newline}) }
 
@@ -238,11 +241,16 @@ func (p *Parser) CheckTrailer(trailer []byte, firstLine int) error {
 
 // ParseChunk parses records that begin on line firstLine of the input, and end at an offset from AppendRecordEnds.
 func (p *Parser) ParseChunk(chunk []byte, firstLine int) (Result, error) {
-	result, _, err := p.parseRecords(chunk, firstLine, false)
+	return p.ParseChunkWithLookahead(chunk, firstLine, Lookahead{})
+}
+
+// ParseChunkWithLookahead is ParseChunk for a chunk that further input may follow.
+func (p *Parser) ParseChunkWithLookahead(chunk []byte, firstLine int, lookahead Lookahead) (Result, error) {
+	result, _, err := p.parseRecords(chunk, firstLine, false, lookahead)
 	return result, err
 }
 
-func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (result Result, trailer []byte, err error) {
+func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool, lookahead Lookahead) (result Result, trailer []byte, err error) {
 	rowCapacity := min(p.CountLines(chunk)+1, len(chunk)/minTypicalRecordBytes)
 	initialBytes := min(rowCapacity*cellBytes*len(p.bindings), batch.MaxMemoryBytes)
 	if err := p.options.reserveMemory(initialBytes); err != nil {
@@ -257,7 +265,7 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (res
 	}
 	// Lines are counted only up to a bad record: line is the line at countedOffset.
 	line, countedOffset := firstLine, 0
-	ambiguity := ambiguityFinder{Parser: p}
+	ambiguity := ambiguityFinder{Parser: p, lookahead: lookahead}
 	for offset, reservedOffset := 0, 0; ; {
 		start, end := p.syntax.findRecord(chunk[offset:], true)
 		if end == 0 || offset-reservedOffset >= reservationIntervalBytes {
