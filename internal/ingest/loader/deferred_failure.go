@@ -28,6 +28,9 @@ type failureMark struct {
 
 const failureMarkVersion = 1
 
+// failureIDLength is the number of characters by which the IDs of two deferred failures of one path differ.
+const failureIDLength = 10
+
 func (l *Loader) getFailureMarkID() string { return "failures-" + computeHash([]byte(l.config.Table)) }
 
 func (l *Loader) fetchFailureMark(ctx context.Context) (encoded string, failures []deferredFailure, err error) {
@@ -98,11 +101,28 @@ func (l *Loader) listDeferredFailures(ctx context.Context) error {
 		return err
 	}
 	for _, failure := range failures {
-		owner := New(Config{Cluster: l.config.Cluster, Table: l.config.Table, Source: failure.Source})
-		failed := gap{fingerprint: failure.Fingerprint, path: failure.Path, tags: failure.Tags}
-		if _, err := owner.storeEmptyLoad(ctx, failed, client.LoadIncomplete, nil); err != nil {
+		if err := l.createFailedLoad(ctx, failure); err != nil {
 			return err
 		}
 	}
 	return l.config.Cluster.DeleteFollowerMark(ctx, l.getFailureMarkID(), encoded)
+}
+
+// createOnlyDigest is the start digest of a commit that must not change an existing load. The catalog
+// ignores it for a new load, and takes the commit for a duplicate otherwise, since no load has this digest.
+const createOnlyDigest = "absent"
+
+// createFailedLoad lists failure once. Its ID depends only on failure, so a loader with an outdated mark cannot list a file that has been cleared.
+func (l *Loader) createFailedLoad(ctx context.Context, failure deferredFailure) error {
+	owner := New(Config{Cluster: l.config.Cluster, Table: l.config.Table, Source: failure.Source})
+	id := failure.Fingerprint + "d" + computeHash(fmt.Append(nil, failure.Tags))[:failureIDLength]
+	listed := client.Load{ID: id, Name: owner.formatLoadName(failure.Path)}
+	request := newLoadRequest(l.config.Table, listed, newEmptyChunk(listed))
+	request.Load.StartDigest = createOnlyDigest
+	request.Load.Attributes = &client.LoadAttributes{Source: formatLabel(failure.Source), State: client.LoadIncomplete, Tags: failure.Tags}
+	_, err := l.config.Cluster.WriteBatch(ctx, request)
+	if isConflict(err) && !isRestoreConflict(err) { // The load has been retracted.
+		return nil
+	}
+	return err
 }

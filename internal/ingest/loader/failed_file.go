@@ -111,7 +111,8 @@ func (f *fileLoad) maybeListUnidentifiedFile(ctx context.Context, view inputView
 	mayBeUnfinished := (isUndecodable(err) || logformat.IsProvisionalError(err)) && f.isFollowed && !view.isLastPass()
 	isSkipped := f.isOmitted || mayBeUnfinished || (isUndecodable(err) && f.follower != nil)
 	isBadEncoding := isUndecodable(err) || errors.Is(err, errCompressedParquet) || errors.Is(err, ErrEmptyArchive)
-	if isSkipped || !isBadEncoding && !isBadInput(err) {
+	lacksTable := f.file.isMissingTableFailure(view, err)
+	if isSkipped || !isBadEncoding && !isBadInput(err) && !lacksTable {
 		return nil
 	}
 	failed := gap{fingerprint: f.computeFingerprint([]byte(f.formatNameTag())), path: f.file.name}
@@ -129,14 +130,13 @@ func (f *fileLoad) maybeListUnidentifiedFile(ctx context.Context, view inputView
 		failed.tags = append(failed.tags, expected.formatTag())
 	}
 	isSameFile := func(load client.Load) bool { return f.file.hasContentPart(view, load, textHead) }
-	if isBadEncoding {
-		return f.listFailedFile(ctx, failed, isSameFile)
+	if lacksTable {
+		failed.tags = append(failed.tags, f.file.listMissingTableTags(view)...)
 	}
-	// Without a table, readable text may have failed only for the lack of that table, so it is not listed later.
-	if _, err := f.storeEmptyLoad(ctx, failed, client.LoadIncomplete, isSameFile); !isNotFound(err) {
+	if err := f.listFailedFile(ctx, failed, isSameFile); err != nil || lacksTable {
 		return err
 	}
-	return nil
+	return f.clearMissingTableFailures(ctx, view)
 }
 
 // maybeCreateTable creates a missing table if text begins an access log, so that its file can be listed.

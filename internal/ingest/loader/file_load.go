@@ -160,10 +160,12 @@ func (f *fileLoad) prepareSource(ctx context.Context, view inputView) (isDone bo
 	case errors.Is(err, errNoRecords):
 		hasPartialLine := !view.isFinal && view.size > 0 && f.file.mayEndWithinLine(view)
 		f.hasPartialRecord = hasPartialLine || errors.Is(err, errPartialFirstRecord)
-		if f.hasPartialRecord && !f.isFollowed {
+		if f.isFollowed {
+			return true, nil
+		} else if f.hasPartialRecord {
 			return true, f.listFragment(ctx, view)
 		}
-		return true, nil
+		return true, f.clearMissingTableFailures(ctx, view)
 	case errors.Is(err, errAlreadyStored):
 		f.hasPartialRecord = false
 		if err := f.checkNotShortened(); err != nil {

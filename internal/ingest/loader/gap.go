@@ -86,7 +86,10 @@ func (f *fileLoad) listFailedAttempt(ctx context.Context, view inputView, isUnde
 		expected := findExpectation(load)
 		return slices.Contains(load.Tags, f.formatNameTag()) && f.hasFirstRowOf(load) && expected.isMetBy(f.expected.length, f.expected.recordCount)
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return f.clearMissingTableFailures(ctx, view)
 }
 
 // listFragment lists a file whose first record is unterminated, and which therefore has no fingerprint.
@@ -99,8 +102,9 @@ func (f *fileLoad) listFragment(ctx context.Context, view inputView) error {
 }
 
 // findListedLoads sets f.listedLoads. loads are those with the file's fingerprint.
-func (f *fileLoad) findListedLoads(ctx context.Context, loads []client.Load) error {
-	named, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.formatNameTag(), f.formatFirstLineTag(f.head.data)})
+func (f *fileLoad) findListedLoads(ctx context.Context, view inputView, loads []client.Load) error {
+	tags := append(f.file.listMissingTableTags(view), f.formatNameTag(), f.formatFirstLineTag(f.head.data))
+	named, err := f.config.Cluster.FindLoads(ctx, f.config.Table, tags)
 	for _, load := range slices.Concat(loads, named) {
 		if load.Offset == 0 && load.State != client.LoadComplete && !slices.ContainsFunc(f.listedLoads, func(other client.Load) bool { return other.ID == load.ID }) {
 			f.listedLoads = append(f.listedLoads, load)

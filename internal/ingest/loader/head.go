@@ -17,6 +17,9 @@ import (
 // headBytes holds a header and the first record.
 const headBytes = 2 * logformat.MaxRecordBytes
 
+// blankCharacters are those of a file without any text.
+const blankCharacters = " \t\r\n" + byteOrderMark
+
 // errNoRecords means that a file has no record to store now. It may have some later.
 var errNoRecords = errors.New("no records")
 
@@ -164,7 +167,7 @@ func trimRecord(record []byte) []byte { return bytes.Trim(record, " \t\r\n\x00,\
 
 // newParser returns the parser, the format and the table of the file that begins with text. It creates the table of an access log if that is missing.
 func (l *Loader) newParser(ctx context.Context, file *input, text []byte, isFinal bool) (head, error) {
-	isEmpty := len(bytes.Trim(text, " \t\r\n\ufeff")) == 0
+	isEmpty := len(bytes.Trim(text, blankCharacters)) == 0
 	format := l.chooseFormat(file, text)
 	switch {
 	case isEmpty && l.config.Format == "":
@@ -180,7 +183,7 @@ func (l *Loader) newParser(ctx context.Context, file *input, text []byte, isFina
 	if errors.Is(err, errNoTable) && mayBeBanner {
 		return head{}, errNoRecords
 	} else if errors.Is(err, errNoTable) && format == logformat.CSV && l.config.Format == "" {
-		return head{}, logformat.NewUnrecognizedError(text, l.config.Table)
+		return head{}, unrecognizedFormatError{logformat.NewUnrecognizedError(text, l.config.Table)}
 	}
 	if err != nil || isEmpty {
 		return head{}, cmp.Or(err, errNoRecords)

@@ -92,7 +92,7 @@ func (f *fileLoad) chooseLoad(ctx context.Context, view inputView) (match, error
 	if err != nil {
 		return match{}, err
 	}
-	if err := f.findListedLoads(ctx, loads); err != nil {
+	if err := f.findListedLoads(ctx, view, loads); err != nil {
 		return match{}, err
 	}
 	if err := f.checkExtractBounds(view, loads); err != nil {

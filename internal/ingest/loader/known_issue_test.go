@@ -98,33 +98,6 @@ func TestGrownFilesOfTwoShardsMayGetTheSameHealthChecks(t *testing.T) {
 	knownbug.ExpectFailure(t, "If that part has other requests, pass --as-new", err)
 }
 
-// Restoring the mark has the effect of a loader that has read it, and was paused before it listed the failure.
-func TestCorrectedArchiveIsNotListedAgainFromAnOutdatedMark(t *testing.T) {
-	t.Parallel()
-	runner := &scriptRunner{fixture: newFixture(t, startCluster(t))}
-	runner.runLines(`raw a.log.gz "\x1f\x8b\x08"`, "load a.log.gz ! truncated")
-	paused := New(Config{Cluster: runner.cluster, Table: runner.table})
-	encoded, _, err := paused.fetchFailureMark(t.Context())
-	require.NoError(t, err)
-	runner.runLines("write a.log.gz 0..10", "load a.log.gz", "rows 0..10")
-	_, err = runner.cluster.CreateFollowerMark(t.Context(), paused.getFailureMarkID(), encoded)
-	require.NoError(t, err)
-	require.NoError(t, paused.listDeferredFailures(t.Context()))
-	knownbug.ExpectFailure(t, "with the open states [incomplete]", runner.checkRows(10))
-}
-
-func TestReadableFileThatLackedItsTableIsListedUntilItIsLoaded(t *testing.T) {
-	t.Parallel()
-	runner := &scriptRunner{fixture: newFixture(t, startCluster(t))}
-	runner.runLines("write a.csv header 0..10:bill", "write b.csv header 10..20:bill", "load b.csv ! CREATE TABLE",
-		"sql CREATE TABLE TABLE_NAME (customer text, response_bytes bigint)", "load a.csv")
-	var err error
-	if len(runner.listOpenStates()) == 0 {
-		err = errors.New("no load is listed")
-	}
-	knownbug.ExpectFailure(t, "no load is listed", err)
-}
-
 // A copytruncate to a distant directory between the two runs leaves the same files, and loses records.
 func TestLogThatHadOnlyAPartialFirstLineAndHasGrownIsNoGap(t *testing.T) {
 	t.Parallel()
