@@ -64,7 +64,13 @@ So the comparison applies only if the batch has a request without a header. An i
 | Read `\"` as an escape | Misses writers that escape nothing |
 | All later lines are ambiguous | One bad line, which 0.4.0 quarantined, costs a whole file |
 | Those up to the last unmatched closing quote are, with any delimiter (built, then narrowed) | Two search terms with literal quotes failed a TSV log |
-| The same, unless the delimiter is a tab (chosen) | TSV loads as before, and unquoted CSV with such terms is refused. A field that is cut between two chunks is missed |
+| The same, unless the delimiter is a tab (chosen) | TSV loads as before, and unquoted CSV with such terms is refused. A field that is cut between two bodies is missed |
+
+| Option for such a field at the end of a file's chunk | Result |
+|---|---|
+| Remember the stray quote, and fail at the later chunk (rejected by reasoning) | The false rows are stored by then, and chunks are parsed in parallel |
+| Read the file again after each stray quote (rejected by reasoning) | Quadratic for a compressed file |
+| Give the parser the next 1 MiB, the limit of a record (chosen) | One more copy of 1 MiB for each chunk of CSV with quarantine. It is scanned only after a stray quote, and only its complete records count, since a cut field can look like the end of another |
 
 A file is refused instead of quarantining those lines, as it is for a stray quote in a later line of the field. Its rows would otherwise depend on its chunks.
 

@@ -23,7 +23,7 @@ func TestLogThatSharesOneLineWithAPipeThatHasSkippedTextIsNoGap(t *testing.T) {
 	knownbug.ExpectFailure(t, "with the open states [gap]", pipe.checkRows(510-firstTailNumber+11))
 }
 
-// Another server's log that has the same health checks leaves the same file, and must be loaded.
+// The log of another site that gets the same health checks leaves the same input, and must be loaded.
 func TestCopyFromTheMiddleOfAPipeIsRefused(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t)
