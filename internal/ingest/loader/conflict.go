@@ -146,11 +146,15 @@ func (f *fileLoad) chooseReplacedLoad(ctx context.Context, conflict *overlap.Con
 		}
 		return newRefusal("besides load %s, which it replaces: %w. Retract that load if the file has all of its records", f.replacedID, conflict)
 	}
+	// The swap retracts the unfinished replacements of its load, so those are no further candidates.
+	var candidates []client.Load
 	var ids []string
 	for _, found := range conflict.Conflicts {
-		ids = append(ids, found.Load.ID)
+		if !slices.ContainsFunc(conflict.Conflicts, func(other overlap.Conflict) bool { return other.Load.ID == found.Load.Replaces }) {
+			candidates, ids = append(candidates, found.Load), append(ids, found.Load.ID)
+		}
 	}
-	if len(ids) > 1 || !f.mayBeVersionOf(conflict.Conflicts[0].Load, conflict.Times) {
+	if len(ids) != 1 || !f.mayBeVersionOf(candidates[0], conflict.Times) {
 		return newRefusal("%w. --replace needs one such load, whose times contain the file's or lie within them. "+
 			"To replace %s anyway, and lose its records that the file lacks, pass its ID to --replace-load", conflict, strings.Join(ids, " or "))
 	}
