@@ -13,7 +13,11 @@ import (
 
 // scanCodes acts as a new query, and returns the bytes that it has read from the disk for the codes of a column.
 func (f *prefetchFixture) scanCodes(copyIndex int, column schema.ColumnID) int64 {
-	access := pagecache.NewAccess()
+	return f.scanCodesWithAccess(pagecache.NewAccess(), copyIndex, column)
+}
+
+// scanCodesWithAccess is scanCodes for the query that owns access.
+func (f *prefetchFixture) scanCodesWithAccess(access *pagecache.Access, copyIndex int, column schema.ColumnID) int64 {
 	lease, err := f.Acquire(pagecache.WithAccess(f.t.Context(), access), f.copies[copyIndex:][:1])
 	require.NoError(f.t, err)
 	defer lease.Release()
@@ -48,8 +52,13 @@ func TestNothingIsPreloadedForFewQueriesOrWithoutPrefetchedSegments(t *testing.T
 	for maxSegmentCount, queryCount := range map[int]int{128: 7, 0: 100} {
 		clocktest.RunInBubble(t, func(t *testing.T) {
 			f := newPrefetchFixture(t, nil, maxSegmentCount, 50, 50)
-			f.runQueries(queryCount)
-			require.Positive(t, f.scanCodes(1, 1))
+			f.runQueries(queryCount - 1)
+			// The last query also checks the cache. A new one would be the eighth, and race with the pass that it starts.
+			access := pagecache.NewAccess()
+			f.scanCodesWithAccess(access, 0, 1)
+			advanceTime(time.Minute)
+			require.Zero(t, f.GetStats().PendingPreloadCount)
+			require.Positive(t, f.scanCodesWithAccess(access, 1, 1))
 		})
 	}
 }
