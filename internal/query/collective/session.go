@@ -26,9 +26,9 @@ type Session struct {
 	calls      callTable
 	duplicates duplicateTable
 
-	// values belongs to the operators.
-	values, leafResults, relayResults valueCache
-	lists                             listCache
+	// values and files belong to the operators.
+	values, files, leafResults, relayResults valueCache
+	lists                                    listCache
 	// hedges and rounds are used on the root only.
 	rounds roundTable
 	hedges [hedgeCauseCount]hedgeBudget
@@ -75,6 +75,7 @@ func (s *Session) evictCaches() {
 // close must be called once, when the session has no user.
 func (s *Session) close() {
 	s.evictCaches()
+	s.files.evictUnused()
 	s.relayResults.evictUnused()
 	s.lists.memory.Release()
 }
@@ -84,4 +85,9 @@ func (s *Session) close() {
 // function that build returns, if any, runs when the value is evicted or the session ends.
 func Load[T any](ctx context.Context, session *Session, key string, build func() (T, func(), error)) (content T, unpin func(), err error) {
 	return loadValue(ctx, &session.values, key, build)
+}
+
+// LoadFile is Load for a scratch file. A lack of memory does not evict it, since it has no reservation to return.
+func LoadFile[T any](ctx context.Context, session *Session, key string, build func() (T, func(), error)) (content T, unpin func(), err error) {
+	return loadValue(ctx, &session.files, key, build)
 }

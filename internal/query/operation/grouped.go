@@ -143,7 +143,7 @@ func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session
 		return report, recordCount, refusal
 	}
 	groups, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, _ *Scope) (*keyedscan.Groups, error) {
-		return keyedscan.NewGroups(ctx, input, o.Table)
+		return o.openGroups(ctx, session, ranges, input)
 	})
 	defer unpin()
 	if err != nil {
@@ -151,6 +151,25 @@ func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session
 	}
 	report, err := o.reportGroups(ctx, groups.source)
 	return report, groups.lease.CountRecords(), err
+}
+
+// openGroups returns groups whose scratch file belongs to session, so that their eviction does not repeat the pass that wrote it.
+func (o *keyedOperator) openGroups(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange, input scan.Input) (*keyedscan.Groups, error) {
+	groups, err := keyedscan.NewGroups(ctx, input, o.Table)
+	if err != nil {
+		return nil, err
+	}
+	spills, unpin, err := collective.LoadFile(ctx, session, newCacheKey(o.kind, o.encodedScope, ranges), func() (*keyedscan.SpillCache, func(), error) {
+		spills := new(keyedscan.SpillCache)
+		return spills, spills.Close, nil
+	})
+	if err != nil {
+		unpin()
+		groups.Close()
+		return nil, err
+	}
+	groups.SetSpillCache(spills, unpin)
+	return groups, nil
 }
 
 // keyedSource is the groups of one task, from its segments or from its day files.

@@ -23,7 +23,7 @@ func (o *groupedOperator) maybeReadStepReports(
 		return nil, false
 	}
 	key := "step" + newCacheKey(o.kind, o.encodedScope, ranges) + string(o.EncodeStepKey())
-	file, unpin, err := collective.Load(ctx, session, key, func() (*pagefile.Reader, func(), error) {
+	file, unpin, err := collective.LoadFile(ctx, session, key, func() (*pagefile.Reader, func(), error) {
 		written, remove, err := o.executor.Spiller.Store.WriteScratchFile(func(output *pagefile.Writer) error { return o.writeStepReports(ctx, source, output) })
 		if err != nil {
 			return nil, nil, ctx.Err() // The later rounds do not try again.

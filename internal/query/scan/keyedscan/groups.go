@@ -26,9 +26,10 @@ import (
 type Groups struct {
 	input scan.Input
 	table keyed.Table
-	// parts, spill and hasTriedSpill change only while entries computes a slice. spill may be nil.
+	// parts, spills and hasTriedSpill change only while entries computes a slice.
 	parts         []keyedPart
-	spill         *entrySpill
+	spills        *SpillCache
+	releaseSpills func()
 	hasTriedSpill bool
 	entries       *keyed.SliceCache
 }
@@ -41,6 +42,8 @@ func NewGroups(ctx context.Context, input scan.Input, table keyed.Table) (_ *Gro
 		return nil, err
 	}
 	k := &Groups{input: input, table: table, parts: make([]keyedPart, len(selections)), entries: keyed.NewSliceCache(ctx)}
+	k.spills = new(SpillCache)
+	k.releaseSpills = k.spills.Close
 	for index, rows := range selections {
 		k.parts[index].SelectedPart = rows
 	}
@@ -50,9 +53,7 @@ func NewGroups(ctx context.Context, input scan.Input, table keyed.Table) (_ *Gro
 // Close recycles the memory of k.
 func (k *Groups) Close() {
 	k.entries.Memory.Release()
-	if k.spill != nil {
-		k.spill.removeFile()
-	}
+	k.releaseSpills()
 	for index := range k.parts {
 		k.parts[index].Kept.Release()
 	}

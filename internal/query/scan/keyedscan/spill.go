@@ -25,6 +25,24 @@ type entrySpill struct {
 	removeFile func()
 }
 
+// SpillCache holds the scratch file of a task, for one Groups at a time. The zero SpillCache is empty.
+type SpillCache struct {
+	spill *entrySpill
+}
+
+// Close removes the file.
+func (c *SpillCache) Close() {
+	if c.spill != nil {
+		c.spill.removeFile()
+	}
+}
+
+// SetSpillCache makes the scratch file outlive k, so that a later Groups with the same input and table reads it.
+// It must precede ReadColumn. Close then calls release, and keeps the file.
+func (k *Groups) SetSpillCache(cache *SpillCache, release func()) {
+	k.spills, k.releaseSpills = cache, release
+}
+
 // maybeLoadSpill returns nil if slice is to be computed from the rows. It writes the file at most once.
 func (k *Groups) maybeLoadSpill(ctx context.Context, slice keyed.Slice) *entrySpill {
 	// The rows of one slice form fewer chunks than all rows do, so a group has fewer entries.
@@ -32,14 +50,15 @@ func (k *Groups) maybeLoadSpill(ctx context.Context, slice keyed.Slice) *entrySp
 		return nil
 	}
 	width := slice.End - slice.Start
-	if !k.hasTriedSpill && k.input.Spiller != nil && k.input.Spiller.Store != nil && (keyed.HashLimit-slice.Start)/width >= minSpilledSlices {
-		k.spill = k.maybeWriteSpill(ctx, int(keyed.HashLimit/width), slice.HasSeries)
+	mayWrite := k.spills.spill == nil && !k.hasTriedSpill && k.input.Spiller != nil && k.input.Spiller.Store != nil
+	if mayWrite && (keyed.HashLimit-slice.Start)/width >= minSpilledSlices {
+		k.spills.spill = k.maybeWriteSpill(ctx, int(keyed.HashLimit/width), slice.HasSeries)
 		k.hasTriedSpill = ctx.Err() == nil
 	}
-	if k.spill == nil || k.spill.buckets.HasSeries != slice.HasSeries {
-		return nil
+	if spill := k.spills.spill; spill != nil && spill.buckets.HasSeries == slice.HasSeries {
+		return spill
 	}
-	return k.spill
+	return nil
 }
 
 // maybeWriteSpill returns nil after any error. A failed read of a segment, or a lack of memory, recurs in the pass that follows.
