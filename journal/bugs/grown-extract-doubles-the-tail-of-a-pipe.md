@@ -8,5 +8,5 @@
 - **Fix:** Under another host name, a file that agrees with the checkpoints of a load and reaches its skipped text counts as a copy, without a comparison of rows, which the load lacks. It is refused at once, and the message names the `--source`. Another shard was already refused, by its first two records.
   For the second case, each pass over a backlog file searches for the source's pipes, instead of relying on the search at its identification.
 - **Test:** `TestCopyOfSkippedTextIsRefusedUnderAnotherHostNameOrShard`. The second case has `TestFollowerThatStartsBeforeAPipeSkipsTextStopsBeforeItsStoredText`.
-- **Cost:** One more catalog query in each pass over the file of a follower's first start, until that is rotated; its time was not measured.
+- **Cost:** One more catalog query in each pass over the file of a follower's first start, until that is rotated. It [returns only such pipes](follower-listed-every-pipe-load-in-each-poll.md).
 - **Open:** An independent log that later shares one line with such a pipe gets a gap: a tester's stored 100 of 301 lines, and release 0.4.0 all. No fix was attempted, because a copy from the middle of the pipe leaves the same file. `TestLogThatSharesOneLineWithAPipeThatHasSkippedTextIsNoGap` expects that failure.

@@ -63,7 +63,7 @@ func (f *fileLoad) getAttributes(state string) client.LoadAttributes {
 	})...)
 	tags = append(tags, formatExpiredTags(f.getExpiredTime())...)
 	tags = append(tags, f.listPathTagsAfterCommit()...)
-	tags = append(tags, f.listSkippedTags()...)
+	tags = append(tags, f.listSkippedTags(source)...)
 	slices.Sort(tags)
 	return client.LoadAttributes{
 		Source: source, State: state, Options: f.getOptionsAfterCommit().encode(), Tags: slices.Compact(tags), Replaces: f.replacedID, Provenance: provenance,

@@ -86,7 +86,8 @@ func (f *fileLoad) reviewLease(ctx context.Context) error {
 	case current.Digest == f.stored.Digest:
 		f.source = nil // The next pass fetches the table again.
 	default:
-		f.lease.loadID = "" // The load was retracted or rolled back, or another pipe has continued it.
+		f.lease.loadID = "" // The load was retracted or rolled back, another pipe has continued it, or its table is gone.
+		return f.maybeRewindForNewTable(ctx)
 	}
 	return nil
 }

@@ -228,6 +228,9 @@ func (f *fileLoad) maybeRewindPipe(ctx context.Context, isLast bool) error {
 	if isLost {
 		f.source = nil
 	}
+	if err == nil && !f.holdsLease() { // Otherwise the renewal of the lease notices a new table.
+		err = f.maybeRewindForNewTable(ctx)
+	}
 	if err == nil {
 		err = f.maybeAdoptRestoredPlaceholder(ctx)
 	}
@@ -236,6 +239,18 @@ func (f *fileLoad) maybeRewindPipe(ctx context.Context, isLast bool) error {
 		return err
 	}
 	return nil
+}
+
+// maybeRewindForNewTable makes the next catchUp identify the pipe again if another table has taken the name of its own.
+func (f *fileLoad) maybeRewindForNewTable(ctx context.Context) error {
+	if f.source == nil {
+		return nil
+	}
+	tableID, err := f.getTableID(ctx)
+	if err == nil && tableID != f.table.ID {
+		f.source = nil
+	}
+	return err
 }
 
 func getCommitTime(load client.Load) time.Time { return *cmp.Or(load.LastCommitTime, &time.Time{}) }

@@ -44,10 +44,13 @@ func listSkippedRanges(load client.Load) (ranges []skippedRange) {
 	return ranges
 }
 
-// listSkippedTags returns the tags of the skipped ranges for the next commit.
-func (f *fileLoad) listSkippedTags() (tags []string) {
+// formatSkippingTag returns the tag of the loads of a source that have skipped text. source is a label.
+func formatSkippingTag(source string) string { return "skipping-" + computeHash([]byte(source)) }
+
+// listSkippedTags returns the tags of the skipped ranges for the next commit, whose attributes have source.
+func (f *fileLoad) listSkippedTags(source string) (tags []string) {
 	for _, skipped := range slices.Concat(listSkippedRanges(f.stored), f.pendingSkips) {
-		tags = append(tags, skipped.formatTag())
+		tags = append(tags, skipped.formatTag(), formatSkippingTag(source))
 	}
 	return tags
 }
@@ -116,8 +119,8 @@ func (f *fileLoad) listSkippingLoads(ctx context.Context) ([]client.Load, error)
 	if !f.isBacklog() {
 		return nil, nil
 	}
-	loads, err := f.config.Cluster.FindLoadsOfLog(ctx, f.config.Table, formatLabel(f.config.Source), pipeLogLabel)
-	return slices.DeleteFunc(loads, func(load client.Load) bool { return len(listSkippedRanges(load)) == 0 || load.Times == nil }), err
+	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{formatSkippingTag(formatLabel(f.config.Source))})
+	return slices.DeleteFunc(loads, func(load client.Load) bool { return load.Times == nil }), err
 }
 
 // compareSkippingLoads applies rule 2, without the exemption of followed logs, to a later pass that is not newer than one of f.skippingLoads.
