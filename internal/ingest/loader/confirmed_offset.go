@@ -66,12 +66,12 @@ func (l *Loader) isRolledBack(ctx context.Context, confirmed confirmedOffset) (b
 			return false, err
 		}
 	}
-	tableID, err := l.getTableID(ctx)
-	return err == nil && tableID == confirmed.tableID, err
+	table, err := l.getTable(ctx)
+	return err == nil && !l.tables.wasDropped(confirmed.tableID, table), err
 }
 
 func (l *Loader) getTableID(ctx context.Context) (schema.TableID, error) {
-	table, err := l.config.Cluster.GetTable(ctx, l.config.Table)
+	table, err := l.getTable(ctx)
 	if err != nil {
 		return 0, err
 	}

@@ -71,6 +71,7 @@ type Loader struct {
 	cutoffMargin atomic.Int64
 	// hasSeenTable is set once the table has existed.
 	hasSeenTable atomic.Bool
+	tables       tableHistory
 	// hasListedFailures is set once the deferred failures of the table are listed.
 	hasListedFailures bool
 	failureMarkMutex  sync.Mutex

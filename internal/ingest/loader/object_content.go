@@ -41,7 +41,7 @@ func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error 
 		}
 	}
 	fileRowTag := o.formatRowTag(fileRowTagPrefix)
-	loads, err := o.config.Cluster.FindLoads(ctx, o.config.Table, slices.Concat(contentTags, digestTags, o.head.listFirstRowTags(), []string{fileRowTag}))
+	loads, err := o.config.Cluster.FindLoads(ctx, o.config.Table, slices.Concat(contentTags, digestTags, o.head.listFirstRowTags(), o.listFirstRecordTags(), []string{fileRowTag}))
 	if err != nil {
 		return err
 	}
@@ -185,6 +185,14 @@ func (o *objectLoad) findOriginal(ctx context.Context, view inputView, loads []c
 		}
 	}
 	return client.Load{}, nil
+}
+
+// listFirstRecordTags returns the tag of the files whose first record is the object's first row, even if their loads have rejected it.
+func (o *objectLoad) listFirstRecordTags() []string {
+	if o.head.parser == nil || o.head.hasBanner { // Every file of a log may begin with one banner.
+		return nil
+	}
+	return []string{o.formatContentTag()}
 }
 
 // listFirstRowTags returns the tags of the files that begin with the first row of h, with LF or CRLF and with or without a byte-order mark.

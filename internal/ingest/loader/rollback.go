@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // A follower knows the confirmed offset of each load of its log. If the catalog lacks one, as after a restore, the follower
@@ -101,14 +100,14 @@ func (f *follower) listLostOffsets(ctx context.Context, offsets []confirmedOffse
 // checkCatalog finds what has changed the catalog while the follower had nothing to commit: a restore, a new table or another follower.
 func (f *follower) checkCatalog(ctx context.Context) error {
 	// The epoch is read first, so that a restore during the comparison is compared again.
-	table, tableErr := f.config.Cluster.GetTable(ctx, f.config.Table)
+	table, tableErr := f.getTable(ctx)
 	if err := cmp.Or(f.readMark(ctx), tableErr); err != nil {
 		return err
 	}
-	tableID := schema.TableID(table.ID)
-	if slices.ContainsFunc(f.knownOffsets, func(known confirmedOffset) bool { return known.tableID != tableID }) {
+	isOfDroppedTable := func(known confirmedOffset) bool { return f.tables.wasDropped(known.tableID, table) }
+	if slices.ContainsFunc(f.knownOffsets, isOfDroppedTable) {
 		f.notify("%s: table %q has been replaced; loading the files of the log again", f.path, f.config.Table)
-		f.knownOffsets = slices.DeleteFunc(f.knownOffsets, func(known confirmedOffset) bool { return known.tableID != tableID })
+		f.knownOffsets = slices.DeleteFunc(f.knownOffsets, isOfDroppedTable)
 		f.lastCommit = confirmedOffset{}
 		f.resubmitFiles()
 	}

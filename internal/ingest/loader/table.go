@@ -110,6 +110,7 @@ func (l *Loader) fetchTable(ctx context.Context, name string, newColumns []schem
 	}
 	if err == nil {
 		l.hasSeenTable.Store(true)
+		l.tables.recordTable(table)
 	}
 	return table, err
 }

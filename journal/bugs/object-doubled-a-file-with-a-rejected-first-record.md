@@ -1,0 +1,8 @@
+# An object doubled a file whose first record had been rejected
+
+- **Found by:** a model tester. In 0.4.0 every such object counts twice.
+- **How it showed:** 0.4.0 quarantined a file's first line, which is valid now. The same text as an object gave 599 rows for 300 requests.
+- **Cause:** An object searched for files only by their first stored row, which depends on the parser and the columns.
+- **Fix:** It also searches by the first record, unless that gives no row now.
+- **Test:** `TestObjectIsRefusedIfItsFileWasLoadedWithoutItsFirstRecord`.
+- **Cost:** One more tag in an existing request.
