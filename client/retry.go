@@ -172,6 +172,9 @@ func (c *Client) roundTrip(ctx context.Context, server string, request *request)
 	if request.header != nil {
 		httpRequest.Header = request.header.Clone()
 	}
+	if httpRequest.Header.Get(HeaderIdempotencyKey) != "" {
+		httpRequest.GetBody = nil // net/http would repeat the request, and hide that its first transmission has an unknown outcome.
+	}
 	if c.config.Token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
 	}

@@ -77,3 +77,29 @@ func TestCallWithoutAFinalReplyHasAnUnknownOutcome(t *testing.T) {
 		})
 	}
 }
+
+func TestBatchThatIsLostOnAReusedConnectionHasAnUnknownOutcome(t *testing.T) {
+	var batchCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodPost {
+			return
+		}
+		_, _ = io.Copy(io.Discard, request.Body)
+		switch batchCount.Add(1) {
+		case 1:
+			_, _ = writer.Write([]byte("{}"))
+		case 2:
+			panic(http.ErrAbortHandler)
+		default:
+			writer.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
+	defer server.Close()
+	api, err := New(Config{Servers: []string{server.URL}})
+	require.NoError(t, err)
+	batch := BatchRequest{Table: "prices", ContentType: ContentTypeCSV, Body: []byte("usd\n1\n")}
+	_, err = api.WriteBatch(t.Context(), batch)
+	require.NoError(t, err)
+	_, err = api.WriteBatch(t.Context(), batch)
+	require.ErrorIs(t, err, ErrUnknownOutcome)
+}
