@@ -111,7 +111,7 @@ Such a copy has the workers' process IDs, and `set-addresses` cannot tell it fro
 | Refuse it while the worker's leader answers | Needed for a snapshot of an idle cluster, which is current for up to a minute. Not enough: the announcement is repeated, and succeeds in the original's next outage. |
 | Compare the sender's revision or term with the worker's | Not built. Both sides of a fork issue the same terms, and revisions that follow the time. |
 | Record the end of the log at a member's last move | Not built. A second move within the copy records a position of the copy's own history. |
-| **The first rule, and the end of the log at the departure from an address that the worker knows** | Chosen. A process copies no log before it has recorded its address, so that position is in the original's history, and comparable with those in the worker's heartbeats. |
+| The first rule, and the end of the log at the departure from an address that the worker knows | Landed, and [replaced](term-ids.md), because a copy can lack that departure. A process copies no log before it has recorded its address, so that position is in the original's history, and comparable with those in the worker's heartbeats. |
 
 The original commits at each election, and at least once a minute. From then on, no worker that has heard of it accepts the copy. What remains is a copy that has every entry that the worker has seen, beside an original that is silent for 5 s. That is a move, and the guide's steps are the same.
 A worker learns positions from heartbeats and from [each reply that acknowledges a commit](bugs/copy-took-workers-before-their-next-heartbeat.md). It [stores the last one](bugs/restarted-worker-followed-an-outdated-copy.md) every 5 s. Only one worker may know of the last commit, so the leader probes all before it announces a move, and one refusal holds back the others.
@@ -169,5 +169,5 @@ A new leader makes one small call to each worker, and repeats it every second fo
 ## What this does not cover
 
 - Two machines behind one address, as after a change of a DNS name while connections to the previous machine survive. The guide says to use another address.
-- A majority of previous processes, with clients that call them, or with workers [before `set-addresses` has succeeded](#a-worker-that-misses-the-move-of-a-majority).
+- A majority of previous processes that [reaches no worker](bugs/previous-quorum-answered-queries.md), or that has workers [before `set-addresses` has succeeded](#a-worker-that-misses-the-move-of-a-majority).
 - A cold copy that has a former address for every member. It looks like returning previous processes, and needs `recover`.

@@ -34,6 +34,7 @@ type Client struct {
 func NewClient(transport rpc.Transport, coordinators []rpc.Peer) *Client {
 	client := &Client{leader: leader.NewClient(transport, coordinators), tables: map[string]*Table{}}
 	client.leader.OnPosition = client.tracker.contact.observePosition
+	client.leader.GetPosition = client.tracker.contact.getPosition
 	return client
 }
 

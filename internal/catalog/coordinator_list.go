@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
@@ -19,6 +21,15 @@ type CoordinatorList struct {
 	Former []rpc.Peer `cbor:"5,keyasint,omitempty"`
 }
 
+// HasReplaced reports whether l is a later list of the cluster of other, and records that a coordinator has left one of its addresses.
+func (l *CoordinatorList) HasReplaced(other *CoordinatorList) bool {
+	isFormer := func(peer rpc.Peer) bool { return slices.Contains(l.Former, peer) }
+	return l.ClusterID == other.ClusterID && l.Epoch > other.Epoch && slices.ContainsFunc(other.Peers, isFormer)
+}
+
+// GetCoordinatorsProcedure returns the list that a worker follows. It fails until the worker has registered.
+var GetCoordinatorsProcedure = rpc.Procedure[struct{}, CoordinatorList]{Method: 28}
+
 // CoordinatorAnnouncement is a CoordinatorList that the worker has not asked for.
 type CoordinatorAnnouncement struct {
 	List CoordinatorList `cbor:"1,keyasint"`
@@ -27,13 +38,21 @@ type CoordinatorAnnouncement struct {
 	// IsConfirmed means that the operator has named all of these addresses in `shardstat set-addresses`.
 	IsConfirmed bool `cbor:"3,keyasint,omitempty"`
 	// LeaderID is the sender's HeartbeatReply.LeaderID.
-	LeaderID   RequestID               `cbor:"4,keyasint"`
-	Departures []logposition.Departure `cbor:"5,keyasint,omitempty"`
-	// IsProbe changes nothing in the worker, which fails with errcode.SequenceGap if it has seen entries that the sender lacks.
-	IsProbe bool `cbor:"6,keyasint,omitempty"`
-	// IsOutdated means that a worker has answered the preceding probe with errcode.SequenceGap.
+	LeaderID RequestID `cbor:"4,keyasint"`
+	// VerifiedPosition is the recipient's reply to the preceding CoordinatorProbe, which the sender has applied unless IsOutdated.
+	VerifiedPosition logposition.Position `cbor:"8,keyasint,omitzero"`
+	// IsOutdated means that a worker has answered that probe with an entry that the sender lacks.
 	IsOutdated bool `cbor:"7,keyasint,omitempty"`
 }
+
+// CoordinatorProbe precedes a confirmed CoordinatorAnnouncement, whose List.Epoch and LeaderID it has.
+type CoordinatorProbe struct {
+	Epoch    uint64    `cbor:"1,keyasint"`
+	LeaderID RequestID `cbor:"2,keyasint"`
+}
+
+// ProbeWorkerProcedure returns the entry that the sender must have before the worker follows it, or zero. It changes nothing.
+var ProbeWorkerProcedure = rpc.Procedure[CoordinatorProbe, logposition.Position]{Method: 27}
 
 // SetCoordinatorsProcedure gives a running worker the list. The leader calls it, since the worker may know no current address.
 // The reply is the CoordinatorList.Epoch that the worker has afterwards.
@@ -46,27 +65,34 @@ type coordinatorTracker struct {
 	// processID is 0 until the worker has registered.
 	processID RequestID
 	contact   leaderContact
+	// list is the reply of GetCoordinatorsProcedure, or nil.
+	list atomic.Pointer[CoordinatorList]
 }
 
-// ServeCoordinatorLists adds the handler of SetCoordinatorsProcedure to mux.
+// ServeCoordinatorLists adds the handlers of GetCoordinatorsProcedure, ProbeWorkerProcedure and SetCoordinatorsProcedure to mux.
 func (c *Client) ServeCoordinatorLists(mux *rpc.Mux) {
+	GetCoordinatorsProcedure.Handle(mux, c.getCoordinators)
+	ProbeWorkerProcedure.Handle(mux, c.answerProbe)
 	SetCoordinatorsProcedure.Handle(mux, func(_ context.Context, announcement *CoordinatorAnnouncement) (*uint64, error) {
-		if announcement.IsProbe {
-			return new(uint64), c.answerProbe(announcement)
-		}
 		err := c.acceptCoordinators(announcement)
 		epoch, _ := c.leader.GetAddressEpoch()
 		return &epoch, err
 	})
 }
 
-// answerProbe does not take tracker.mu, so that a concurrent announcement cannot hide its result.
-func (c *Client) answerProbe(announcement *CoordinatorAnnouncement) error {
-	epoch, peers := c.leader.GetAddressEpoch()
-	if announcement.List.Epoch <= epoch {
-		return nil
+func (c *Client) getCoordinators(context.Context, *struct{}) (*CoordinatorList, error) {
+	if list := c.tracker.list.Load(); list != nil {
+		return list, nil
 	}
-	return c.tracker.contact.checkProbe(announcement, peers)
+	return nil, errcode.New(errcode.CatalogUnavailable, "the worker has not registered")
+}
+
+// answerProbe does not take tracker.mu, so that a concurrent announcement cannot hide its result.
+func (c *Client) answerProbe(_ context.Context, probe *CoordinatorProbe) (*logposition.Position, error) {
+	if epoch, _ := c.leader.GetAddressEpoch(); probe.Epoch <= epoch {
+		return new(logposition.Position), nil
+	}
+	return new(c.tracker.contact.getRequiredPosition(probe.LeaderID)), nil
 }
 
 func (c *Client) acceptCoordinators(announcement *CoordinatorAnnouncement) error {
@@ -108,6 +134,7 @@ func (c *Client) useCoordinatorsLocked(list *CoordinatorList) error {
 		c.leader.AddCoordinator(peer)
 	}
 	c.leader.SetAddressEpoch(list.Epoch, list.Peers, list.Former)
+	c.tracker.list.Store(list)
 	if c.OnCoordinators == nil {
 		return nil
 	}

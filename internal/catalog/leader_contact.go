@@ -1,12 +1,10 @@
 package catalog
 
 import (
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -37,20 +35,12 @@ func (c *Client) SetStoredObservation(observation logposition.Observation) {
 }
 
 // GetObservation returns the highest position that the worker has seen since its last registration.
-func (c *Client) GetObservation() logposition.Observation {
-	contact := &c.tracker.contact
-	position := panics.CallLocked(&contact.mu, func() logposition.Position { return contact.position })
-	epoch, peers := c.leader.GetAddressEpoch()
-	return CoordinatorList{Epoch: epoch, Peers: peers}.NewObservation(position)
-}
+func (c *Client) GetObservation() logposition.Observation { return c.leader.GetObservation() }
 
-// NewObservation returns position as an entry of the coordinators in l.
-func (l CoordinatorList) NewObservation(position logposition.Position) logposition.Observation {
-	observation := logposition.Observation{Position: position, AddressEpoch: l.Epoch}
-	for _, peer := range l.Peers {
-		observation.Addresses = append(observation.Addresses, peer.Address)
-	}
-	return observation
+func (c *leaderContact) getPosition() logposition.Position {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.position
 }
 
 func (c *leaderContact) getStoredObservation() *logposition.Observation {
@@ -90,7 +80,7 @@ func (c *leaderContact) observePosition(position logposition.Position) {
 }
 
 // checkSuccessor fails unless the sender of announcement is the worker's leader, or continues the coordinators at peers:
-// those have stopped, and the sender's members have left them with every entry that the worker has seen. A missing entry is errcode.SequenceGap.
+// those have stopped, and the sender has every entry that the workers have seen. A missing entry is errcode.SequenceGap.
 func (c *leaderContact) checkSuccessor(announcement *CoordinatorAnnouncement, peers []rpc.Peer) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -101,32 +91,24 @@ func (c *leaderContact) checkSuccessor(announcement *CoordinatorAnnouncement, pe
 		return errcode.New(errcode.Conflict, "the worker has another leader, among the coordinators %v", peers)
 	case announcement.IsOutdated:
 		return errcode.New(errcode.SequenceGap, missingEntriesMessage)
-	}
-	return c.checkDeparturesLocked(announcement, peers)
-}
-
-// checkProbe is the comparison of positions in checkSuccessor. It ignores leaderLossTimeout, which expires earlier on other workers.
-func (c *leaderContact) checkProbe(announcement *CoordinatorAnnouncement, peers []rpc.Peer) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.stored != nil && c.stored.IsLostIn(announcement.List.NewObservation(logposition.Position{}), announcement.Departures) {
-		return errcode.New(errcode.SequenceGap, missingEntriesMessage)
-	}
-	if announcement.LeaderID == c.leaderID || c.position == (logposition.Position{}) {
-		return nil
-	}
-	return c.checkDeparturesLocked(announcement, peers)
-}
-
-func (c *leaderContact) checkDeparturesLocked(announcement *CoordinatorAnnouncement, peers []rpc.Peer) error {
-	hasSeenEntries := func(departure logposition.Departure) bool {
-		isKnown := slices.ContainsFunc(peers, func(peer rpc.Peer) bool { return peer.Address == departure.Address })
-		return isKnown && departure.LogEnd.Compare(c.position) >= 0
-	}
-	if !slices.ContainsFunc(announcement.Departures, hasSeenEntries) {
-		return errcode.New(errcode.SequenceGap, missingEntriesMessage)
+	case announcement.VerifiedPosition != c.position:
+		return errcode.New(errcode.Conflict, "the sender has not verified the worker's position")
 	}
 	return nil
+}
+
+// getRequiredPosition returns the entry that the process leaderID must have to succeed the worker's coordinators, or zero.
+// It ignores leaderLossTimeout, which expires earlier on other workers.
+func (c *leaderContact) getRequiredPosition(leaderID RequestID) logposition.Position {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.stored != nil:
+		return c.stored.Position
+	case leaderID == c.leaderID:
+		return logposition.Position{}
+	}
+	return c.position
 }
 
 // CheckLeaderContact fails with errcode.CatalogUnavailable while the worker's heartbeats have been unanswered for leaderLossTimeout.

@@ -90,6 +90,8 @@ type HeartbeatRequest struct {
 	Generation uint64 `cbor:"4,keyasint,omitempty"`
 	// LastChange comes from the last AssignmentList with which the process has compared its copies.
 	LastChange ChangeID `cbor:"5,keyasint"`
+	// Position is the last entry that the worker has seen. If the catalog has lost it, the worker must register again.
+	Position logposition.Position `cbor:"6,keyasint,omitzero"`
 }
 
 // HeartbeatReply answers a HeartbeatRequest.
@@ -103,7 +105,7 @@ type HeartbeatReply struct {
 	Successor *rpc.Peer `cbor:"4,keyasint,omitempty"`
 	// HasChanges means that HeartbeatRequest.LastChange is not the last change according to this leader.
 	HasChanges bool `cbor:"5,keyasint,omitempty"`
-	// LeaderID identifies the leader's process, and Position is the last entry that it has applied.
+	// LeaderID identifies the leader's process, and Position is the last command that it has applied.
 	LeaderID RequestID            `cbor:"6,keyasint,omitempty"`
 	Position logposition.Position `cbor:"7,keyasint,omitzero"`
 }

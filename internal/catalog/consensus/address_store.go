@@ -11,7 +11,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/wire"
-	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -86,28 +85,6 @@ func (n *Node) ListFormerAddresses() (former []rpc.Peer) {
 		}
 	}
 	return former
-}
-
-// ListDepartures returns where the log of each member ended when it left an address.
-func (n *Node) ListDepartures() (departures []logposition.Departure) {
-	for _, entry := range n.addresses.Load().table.Entries {
-		departures = append(departures, entry.Departures...)
-	}
-	return departures
-}
-
-// GetAppliedPosition returns the position of the last applied entry, or zero while the directory is not open.
-func (n *Node) GetAppliedPosition() logposition.Position {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.storage == nil {
-		return logposition.Position{}
-	}
-	return newLogPosition(n.storage.log.identity, n.storage.applied)
-}
-
-func newLogPosition(group identity, p position) logposition.Position {
-	return logposition.Position{Generation: group.Generation, Term: p.Term, Index: p.Index}
 }
 
 func (n *Node) getAddressPath() string { return path.Join(n.config.Directory, addressFileName) }

@@ -8,7 +8,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
-	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -43,8 +42,8 @@ type addressEntry struct {
 	ExternalAddress string `cbor:"7,keyasint,omitempty"`
 	// Spellings is sorted. It has the earlier values of Address since the last move, which a member calls if it is configured with them.
 	Spellings []string `cbor:"9,keyasint,omitempty"`
-	// Departures is sorted by address. It has the last departure from each address that the member has left.
-	Departures []logposition.Departure `cbor:"10,keyasint,omitempty"`
+	// HasMoved means that the member has left an address, and not only changed its spelling.
+	HasMoved bool `cbor:"12,keyasint,omitempty"`
 }
 
 func (e addressEntry) hasAddress(address string) bool { return e.Epoch > 0 && e.Address == address }
@@ -79,20 +78,12 @@ func (e addressEntry) merge(other addressEntry) addressEntry {
 		merged.MoveNumber = max(e.MoveNumber, other.MoveNumber)
 	}
 	merged.Aliases = mergeSets(e.Aliases, other.Aliases)
-	merged.Departures = mergeDepartures(e.Departures, other.Departures)
+	merged.HasMoved = e.HasMoved || other.HasMoved
 	return merged
 }
 
 func mergeSets(a, b []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
-}
-
-func mergeDepartures(a, b []logposition.Departure) []logposition.Departure {
-	merged := slices.Concat(a, b)
-	slices.SortFunc(merged, func(x, y logposition.Departure) int {
-		return cmp.Or(strings.Compare(x.Address, y.Address), cmp.Compare(y.Epoch, x.Epoch), y.LogEnd.Compare(x.LogEnd))
-	})
-	return slices.CompactFunc(merged, func(x, y logposition.Departure) bool { return x.Address == y.Address })
 }
 
 // addressTable is immutable. The zero addressTable belongs to no cluster.
@@ -131,12 +122,8 @@ func (t addressTable) planMove(r report, calledAddress string) addressEntry {
 	if calledAddress != moved.Address {
 		moved.ExternalAddress = calledAddress
 	}
-	for _, address := range previous.listCurrentAddresses() {
-		if previous.Epoch > 0 && !moved.isCurrentAddress(address) {
-			departure := logposition.Departure{Address: address, LogEnd: newLogPosition(r.Identity, r.Last), Epoch: moved.Epoch}
-			moved.Departures = append(moved.Departures, departure)
-		}
-	}
+	isLeft := func(address string) bool { return !moved.isCurrentAddress(address) }
+	moved.HasMoved = previous.Epoch > 0 && slices.ContainsFunc(previous.listCurrentAddresses(), isLeft)
 	return moved
 }
 

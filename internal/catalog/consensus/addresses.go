@@ -108,7 +108,7 @@ func HasMajorityMoved(ctx context.Context, transport rpc.Transport, peers []rpc.
 	table := mergeReportedAddresses(findFreshest(reports).Identity.ClusterID, reports)
 	movedCount := 0
 	for _, member := range members {
-		if entry := table.findEntry(member.Name); len(entry.Departures) > 0 && entry.ConfirmationNumber == table.getLastConfirmationNumber() {
+		if entry := table.findEntry(member.Name); entry.HasMoved && entry.ConfirmationNumber == table.getLastConfirmationNumber() {
 			movedCount++
 		}
 	}

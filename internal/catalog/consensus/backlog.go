@@ -142,7 +142,7 @@ func (b *backlog) applyChunk(snapshot kv.Reader, state kv.Writer) (encodedBytes 
 		encodedBytes = len(encoded)
 		entries, err = b.download.decodeEntries(encoded, afterIndex)
 		for _, entry := range entries {
-			applyEntry(b.download.node.config.StateMachine, state, decodeCommittedEntry(entry), func(int, any) {})
+			applyEntry(b.download.node.config.StateMachine, state, entry, decodeCommittedEntry(entry), func(int, any) {})
 			b.stagedLog.start = position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 		}
 	})

@@ -48,6 +48,8 @@ func (r *recorder) Flush(state kv.Writer) {
 
 func (*recorder) Migrate(kv.Writer) (isCurrent bool) { return true }
 
+func (r *recorder) BeginEntry(_, _, _ uint64) {}
+
 func (r *recorder) StartGeneration(_ kv.Writer, firstID uint64) { r.nextID = firstID }
 
 type testDisk struct {

@@ -29,6 +29,8 @@ type StateMachine interface {
 	// Restore discards all in-memory state and rebuilds it from state, which may be
 	// empty. It is called at every start, and whenever state is replaced.
 	Restore(state kv.Reader) error
+	// BeginEntry precedes the commands of each entry. proposer is the random ID of the process that has proposed them.
+	BeginEntry(term, index, proposer uint64)
 	// Apply runs one committed command, which it may retain but not modify. The
 	// result is returned by Propose on the proposing member; it is never encoded.
 	Apply(state kv.Writer, command []byte) any

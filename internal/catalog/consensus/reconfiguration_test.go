@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
-	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 )
 
 // moveUnreachableMember moves c0, whose previous process keeps running behind a partition.
@@ -380,7 +379,7 @@ func TestAddressTablesConvergeInAnyOrder(t *testing.T) {
 			name := fmt.Sprint("c", random.IntN(2))
 			entries[index] = addressTable{}.planMove(report{Name: name, Members: membership{{Name: name, Address: drawAddress()}}}, drawAddress())
 			entries[index].Spellings = []string{drawAddress()}
-			entries[index].Departures = []logposition.Departure{{Address: drawAddress(), LogEnd: logposition.Position{Index: random.Uint64N(3)}, Epoch: random.Uint64N(3)}}
+			entries[index].HasMoved = random.IntN(2) == 0
 			entries[index].Epoch, entries[index].MoveNumber = 1+random.Uint64N(2), random.Uint64N(3)
 			entries[index].ConfirmationNumber = random.Uint64N(3)
 		}

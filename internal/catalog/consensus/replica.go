@@ -196,8 +196,9 @@ func (r *replica) routeMessagesLocked(messages []*raftpb.Message) {
 	}
 }
 
-// applyEntry applies a committed entry to state, and calls onApplied after each of its commands.
-func applyEntry(stateMachine StateMachine, state kv.Writer, content entryContent, onApplied func(index int, result any)) {
+// applyEntry applies a committed entry, whose decoded data is content, to state. It calls onApplied after each command.
+func applyEntry(stateMachine StateMachine, state kv.Writer, entry *raftpb.Entry, content entryContent, onApplied func(index int, result any)) {
+	stateMachine.BeginEntry(entry.GetTerm(), entry.GetIndex(), content.batch.proposer)
 	if content.generation != 0 {
 		stateMachine.StartGeneration(state, content.generation)
 	}
@@ -220,7 +221,7 @@ func (r *replica) applyEntriesLocked(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		content := decodeCommittedEntry(entry)
 		results := make([]any, len(content.commands))
-		applyEntry(r.node.config.StateMachine, s.state, content, func(index int, result any) {
+		applyEntry(r.node.config.StateMachine, s.state, entry, content, func(index int, result any) {
 			results[index] = result
 			if own := r.proposer.findProposal(content.batch, index); own != nil && own.onApplied != nil {
 				own.onApplied(s)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -19,6 +20,18 @@ func (c *Client) SetAddressEpoch(epoch uint64, peers, former []rpc.Peer) {
 		}
 	}
 	c.addressEpoch, c.currentPeers = epoch, peers
+	c.addressDigest = logposition.ComputeAddressDigest(peers)
+}
+
+// GetObservation returns the result of GetPosition as an entry of the last peers of SetAddressEpoch.
+func (c *Client) GetObservation() logposition.Observation {
+	if c.GetPosition == nil {
+		return logposition.Observation{}
+	}
+	position := c.GetPosition()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return logposition.Observation{Position: position, AddressDigest: c.addressDigest}
 }
 
 // GetAddressEpoch returns the last epoch and peers of SetAddressEpoch.
@@ -42,12 +55,13 @@ func (c *Client) ListDroppedCoordinators() (dropped []rpc.Peer) {
 
 // describeCaller returns the header of a request to peer. A coordinator at a current address needs no epoch: its directory may be rolled back.
 func (c *Client) describeCaller(peer rpc.Peer) Caller {
+	observation := c.GetObservation()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if hasAddress(c.currentPeers, peer) {
-		return Caller{Generation: c.generation}
+		return Caller{Generation: c.generation, Observation: observation}
 	}
-	return Caller{Generation: c.generation, MinAddressEpoch: c.addressEpoch}
+	return Caller{Generation: c.generation, MinAddressEpoch: c.addressEpoch, Observation: observation}
 }
 
 // hasAddress reports whether one of peers has the address of peer.

@@ -33,6 +33,8 @@ const (
 type Client struct {
 	// OnPosition, if set before the first call, gets the position of each reply of Procedure.HandleWithPosition before the call returns.
 	OnPosition func(logposition.Position)
+	// GetPosition, if set before the first call, returns the position of GetObservation.
+	GetPosition func() logposition.Position
 
 	transport rpc.Transport
 
@@ -44,6 +46,8 @@ type Client struct {
 	generation   Generation
 	addressEpoch uint64
 	currentPeers []rpc.Peer
+	// addressDigest is that of currentPeers.
+	addressDigest uint64
 }
 
 // NewClient returns a Client that starts from coordinators, which must not be empty.

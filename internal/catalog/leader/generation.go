@@ -2,6 +2,7 @@ package leader
 
 import (
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 )
 
 // Generation identifies the coordinators' group between two recoveries of a cluster. Every request
@@ -32,6 +33,8 @@ type Caller struct {
 	Generation
 	// MinAddressEpoch is the lowest catalog.CoordinatorList.Epoch that the recipient may have.
 	MinAddressEpoch uint64
+	// Observation is zero unless the caller is a worker that has seen a commit since its last registration.
+	Observation logposition.Observation
 }
 
 func encodeRequest(caller Caller, request []byte) []byte {
@@ -39,6 +42,9 @@ func encodeRequest(caller Caller, request []byte) []byte {
 	writer.PutUint(caller.MinAddressEpoch)
 	if writer.PutUint(caller.Number); caller.Number != 0 || caller.MinAddressEpoch != 0 {
 		writer.PutUint(caller.ClusterID)
+	}
+	if putPosition(writer, caller.Observation.Position); caller.Observation.Position.TermID != 0 {
+		writer.PutUint(caller.Observation.AddressDigest)
 	}
 	writer.PutBytes(request)
 	return writer.Buffer
@@ -49,6 +55,9 @@ func decodeRequest(encoded []byte) (caller Caller, request []byte, err error) {
 	caller.MinAddressEpoch = reader.ReadUint()
 	if caller.Number = reader.ReadUint(); caller.Number != 0 || caller.MinAddressEpoch != 0 {
 		caller.ClusterID = reader.ReadUint()
+	}
+	if caller.Observation.Position = readPosition(reader); caller.Observation.Position.TermID != 0 {
+		caller.Observation.AddressDigest = reader.ReadUint()
 	}
 	request = reader.ReadBytes()
 	return caller, request, reader.Finish()

@@ -21,7 +21,7 @@ const (
 type Procedure[Request, Reply any] rpc.Procedure[Request, Reply]
 
 // Locator returns the leader as one coordinator knows it, and whether that is the coordinator itself.
-// A coordinator whose generation or address epoch is older than the caller's must not claim to lead.
+// A coordinator that is older than the caller's generation, address epoch or observation must not claim to lead.
 type Locator func(caller Caller) (leader rpc.Peer, isSelf bool)
 
 // Call runs the procedure on the leader. It retries until ctx ends, and then
@@ -79,16 +79,31 @@ func encodePositionEnvelope(position logposition.Position, reply []byte) ([]byte
 		return nil, errcode.New(errcode.CatalogUnavailable, "the coordinator has closed its log before the reply")
 	}
 	writer := &wire.Writer{Buffer: []byte{envelopePosition}}
-	writer.PutUint(position.Generation)
-	writer.PutUint(position.Term)
-	writer.PutUint(position.Index)
+	putPosition(writer, position)
 	writer.PutBytes(reply)
 	return writer.Buffer, nil
 }
 
+// putPosition writes one byte for the zero position.
+func putPosition(writer *wire.Writer, position logposition.Position) {
+	if writer.PutUint(position.TermID); position.TermID != 0 {
+		writer.PutUint(position.Generation)
+		writer.PutUint(position.Term)
+		writer.PutUint(position.Index)
+	}
+}
+
+func readPosition(reader *wire.Reader) logposition.Position {
+	termID := reader.ReadUint()
+	if termID == 0 {
+		return logposition.Position{}
+	}
+	return logposition.Position{TermID: termID, Generation: reader.ReadUint(), Term: reader.ReadUint(), Index: reader.ReadUint()}
+}
+
 func (c *Client) decodePositionEnvelope(content []byte) ([]byte, error) {
 	reader := wire.NewReader(content)
-	position := logposition.Position{Generation: reader.ReadUint(), Term: reader.ReadUint(), Index: reader.ReadUint()}
+	position := readPosition(reader)
 	reply := reader.ReadBytes()
 	if err := reader.Finish(); err != nil {
 		return nil, err

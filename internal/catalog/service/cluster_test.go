@@ -223,8 +223,8 @@ func (w *testWorker) start() {
 		return sizes, nil
 	})
 	transport := c.Network.Listen(w.name, mux)
-	catalog.ServeCoordinatorPings(mux, transport)
 	w.client = catalog.NewClient(transport, c.Members)
+	w.client.ServeCoordinatorPings(mux, transport)
 	session, err := w.client.Register(c.t.Context(), catalog.Registration{Peer: rpc.Peer{Name: w.name, Address: w.address}, Zone: w.zone}, w)
 	require.NoError(c.t, err)
 	w.session = session

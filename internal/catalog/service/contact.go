@@ -38,10 +38,16 @@ type contactRequest struct {
 // workerContact is what a coordinator knows of its own connection to the workers.
 type workerContact struct {
 	isIsolated atomic.Bool
+	// isReplaced is set while every worker is down, and follows coordinators that have left these addresses.
+	isReplaced atomic.Bool
 }
 
-// CheckWorkerContact fails with errcode.CatalogUnavailable while this coordinator reaches no worker, and another one does.
+// CheckWorkerContact fails with errcode.CatalogUnavailable while this coordinator reaches no worker, and another one does,
+// or while its workers follow moved coordinators.
 func (s *Service) CheckWorkerContact() error {
+	if s.contact.isReplaced.Load() {
+		return s.newMovedError()
+	}
 	if s.contact.isIsolated.Load() {
 		return errcode.New(errcode.CatalogUnavailable, "coordinator %s reaches no worker, but another coordinator does", s.config.Consensus.Name)
 	}

@@ -2,15 +2,16 @@ package service
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 const (
@@ -32,22 +33,6 @@ func (s *Service) getCoordinatorList() catalog.CoordinatorList {
 	}
 }
 
-// checkObservation refuses a worker that has seen a commit that these coordinators lack because they are an outdated copy.
-// After a recovery, which raises generation, the operator has accepted such a loss.
-func (s *Service) checkObservation(request *catalog.RegisterRequest, generation uint64) error {
-	observation := request.LastObservation
-	if observation == nil || observation.Position.Generation < generation {
-		return nil
-	}
-	current := s.getCoordinatorList().NewObservation(s.getAppliedPosition())
-	if !observation.IsLostIn(current, s.node.ListDepartures()) {
-		return nil
-	}
-	return errcode.New(errcode.Conflict, "worker %q has seen commits of the coordinators %v that their moved directories lack; "+
-		"stop these coordinators, and move the current directories instead; to accept the loss of the later batches, "+
-		"delete the file \"position\" in the worker's data directory", request.Registration.Peer.Name, observation.Addresses)
-}
-
 // newAnnouncementStep returns a control step that sends the coordinators' addresses to each worker until it has answered.
 func (s *Service) newAnnouncementStep() func(context.Context) error {
 	delivered := map[snapshot.WorkerID]announcement{}
@@ -65,7 +50,10 @@ func (s *Service) newAnnouncementStep() func(context.Context) error {
 // announcementResult is the outcome of one call of catalog.SetCoordinatorsProcedure.
 type announcementResult struct {
 	announcement
-	workerName  string
+	worker    rpc.Peer
+	processID catalog.RequestID
+	// position is the reply to catalog.ProbeWorkerProcedure, or zero.
+	position    logposition.Position
 	workerEpoch *uint64 // nil after an error
 	err         error
 }
@@ -73,54 +61,72 @@ type announcementResult struct {
 // announceCoordinators calls each worker that is not removed, unless delivered has the same announcement for it.
 func (s *Service) announceCoordinators(ctx context.Context, delivered map[snapshot.WorkerID]announcement) ([]*announcementResult, error) {
 	list := s.getCoordinatorList()
-	request := catalog.CoordinatorAnnouncement{
-		List: list, IsConfirmed: s.node.IsConfirmed(list.Peers), LeaderID: s.leaderID, Departures: s.node.ListDepartures(),
+	template := catalog.CoordinatorAnnouncement{List: list, IsConfirmed: s.node.IsConfirmed(list.Peers), LeaderID: s.leaderID}
+	results, err := s.listRecipients(&template, delivered)
+	if err != nil {
+		return nil, err
 	}
 	// Only the worker that has acknowledged the last commit may know of it, so all are asked before any follows a move.
-	if request.IsConfirmed && list.Epoch > 0 {
-		probe := request
-		probe.IsProbe = true
-		results, err := s.sendAnnouncement(ctx, probe, delivered)
-		if err != nil {
+	if template.IsConfirmed && list.Epoch > 0 {
+		if template.IsOutdated, err = s.probeRecipients(ctx, list.Epoch, results); err != nil {
 			return nil, err
 		}
-		request.IsOutdated = slices.ContainsFunc(results, (*announcementResult).hasLaterCommits)
 	}
-	return s.sendAnnouncement(ctx, request, delivered)
+	return results, callRecipients(ctx, results, func(ctx context.Context, result *announcementResult) {
+		request := template
+		request.ProcessID, request.VerifiedPosition = result.processID, result.position
+		result.workerEpoch, result.err = catalog.SetCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, result.worker, &request)
+	})
 }
 
 func (r *announcementResult) hasLaterCommits() bool { return errcode.Get(r.err) == errcode.SequenceGap }
 
-// sendAnnouncement sends template, with the recipient's ProcessID, to the workers that announceCoordinators describes.
-func (s *Service) sendAnnouncement(
-	ctx context.Context, template catalog.CoordinatorAnnouncement, delivered map[snapshot.WorkerID]announcement,
-) ([]*announcementResult, error) {
+// probeRecipients sets the position of each of recipients that answers, and reports whether the catalog lacks one.
+func (s *Service) probeRecipients(ctx context.Context, epoch uint64, recipients []*announcementResult) (isOutdated bool, err error) {
+	probe := &catalog.CoordinatorProbe{Epoch: epoch, LeaderID: s.leaderID}
+	err = callRecipients(ctx, recipients, func(ctx context.Context, recipient *announcementResult) {
+		if position, err := catalog.ProbeWorkerProcedure.Call(ctx, s.config.Consensus.Transport, recipient.worker, probe); err == nil {
+			recipient.position = *position
+		}
+	})
+	if err != nil {
+		return false, err
+	}
+	positions := make([]logposition.Position, len(recipients))
+	for index, recipient := range recipients {
+		positions[index] = recipient.position
+	}
+	return s.hasLostPositions(ctx, positions...)
+}
+
+// listRecipients returns an empty result for each of the workers that announceCoordinators describes.
+func (s *Service) listRecipients(template *catalog.CoordinatorAnnouncement, delivered map[snapshot.WorkerID]announcement) ([]*announcementResult, error) {
 	var healths []state.WorkerHealth
 	var workers []snapshot.Worker
 	if err := s.node.View(func(kv.Reader) { healths, workers = s.machine.ListWorkerHealth(), s.GetRoster().Workers }); err != nil {
 		return nil, err
 	}
-	var results []*announcementResult
-	calls := panics.NewErrorGroup()
-	calls.SetLimit(maxParallelAddressChecks)
+	var recipients []*announcementResult
 	for id, health := range healths {
 		next := announcement{incarnation: health.Incarnation, epoch: template.List.Epoch, isConfirmed: template.IsConfirmed}
-		if health.IsRemoved || delivered[health.Incarnation.Worker] == next {
-			continue
+		if !health.IsRemoved && delivered[health.Incarnation.Worker] != next {
+			recipients = append(recipients, &announcementResult{announcement: next, worker: workers[id].Peer, processID: health.ProcessID})
 		}
-		result := &announcementResult{announcement: next, workerName: workers[id].Peer.Name}
-		results = append(results, result)
+	}
+	return recipients, nil
+}
+
+// callRecipients runs call for each of recipients, in parallel and with announcementTimeout.
+func callRecipients(ctx context.Context, recipients []*announcementResult, call func(context.Context, *announcementResult)) error {
+	calls := panics.NewErrorGroup()
+	calls.SetLimit(maxParallelAddressChecks)
+	for _, recipient := range recipients {
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
 			defer cancel()
-			request := template
-			request.ProcessID = health.ProcessID
-			result.workerEpoch, result.err = catalog.SetCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, workers[id].Peer, &request)
+			call(ctx, recipient)
 			return nil
 		})
 	}
-	if err := calls.Wait(); err != nil {
-		return nil, err
-	}
-	return results, nil
+	return calls.Wait()
 }

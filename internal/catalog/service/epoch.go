@@ -36,6 +36,9 @@ func (s *Service) maybeStartEpoch(ctx context.Context) error {
 	if err := s.node.WaitForBarrier(ctx); err != nil {
 		return err
 	}
+	if err := s.checkReplacement(ctx); err != nil {
+		return err
+	}
 	generation := s.node.GetStatus().Generation
 	command, err := s.planEpoch(ctx)
 	if err != nil || s.isInEpoch() {

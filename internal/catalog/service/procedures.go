@@ -7,7 +7,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
-	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/catalog/placement"
@@ -45,8 +44,6 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.ReportExpiredTimeProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.ReportExpiredTime)
 }
 
-func (s *Service) getAppliedPosition() logposition.Position { return s.node.GetAppliedPosition() }
-
 // LocateLeader is the leader.Locator of this coordinator.
 func (s *Service) LocateLeader(caller leader.Caller) (peer rpc.Peer, isSelf bool) {
 	status := s.node.GetStatus()
@@ -56,6 +53,9 @@ func (s *Service) LocateLeader(caller leader.Caller) (peer rpc.Peer, isSelf bool
 		return rpc.Peer{}, false
 	}
 	if caller.MinAddressEpoch > s.node.GetAddressEpoch() {
+		return rpc.Peer{}, false
+	}
+	if status.Role == consensus.Leader && !s.mayServeObservation(caller.Observation) {
 		return rpc.Peer{}, false
 	}
 	return status.Leader, status.Role == consensus.Leader
@@ -83,7 +83,7 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 		return nil, errcode.New(errcode.CatalogUnavailable, "worker %q has joined generation %d, but these coordinators are generation %d; "+
 			"correct its --join, or if they were restored from a cold copy, empty its data directory", name, request.Generation, status.Generation)
 	}
-	if err := s.checkObservation(request, status.Generation); err != nil {
+	if err := s.checkObservation(ctx, request); err != nil {
 		return nil, err
 	}
 	if err := s.checkAddress(ctx, registration.Peer); err != nil {
@@ -119,7 +119,8 @@ func (s *Service) isLostRevision(ctx context.Context, revision catalog.Revision)
 }
 
 func (s *Service) answerHeartbeat(ctx context.Context, request *catalog.HeartbeatRequest) (*catalog.HeartbeatReply, error) {
-	isLost := s.isLostRevision(ctx, max(request.Incarnation.Revision, request.LastChange.Revision))
+	isLost, _ := s.hasLostPositions(ctx, request.Position) // It is false after an error, and the next heartbeat repeats it.
+	isLost = isLost || s.isLostRevision(ctx, max(request.Incarnation.Revision, request.LastChange.Revision))
 	reply, err := readLocal(s, func(kv.Reader) (*catalog.HeartbeatReply, error) {
 		// The revision of a lost registration or restore can be above the current one, which would look like a lagging coordinator.
 		if isLost || request.Generation < s.node.GetStatus().Generation {
@@ -136,7 +137,7 @@ func (s *Service) answerHeartbeat(ctx context.Context, request *catalog.Heartbea
 	} else if name := reply.Successor.Name; name != "" {
 		s.evictions.recordEviction(name, request.Incarnation.Revision)
 	}
-	reply.LeaderID, reply.Position = s.leaderID, s.node.GetAppliedPosition()
+	reply.LeaderID, reply.Position = s.leaderID, s.getAppliedPosition()
 	reply.IntervalMilliseconds = uint32(getHeartbeatInterval(len(s.GetRoster().Workers)).Milliseconds())
 	return reply, nil
 }

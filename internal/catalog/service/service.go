@@ -48,12 +48,13 @@ type Service struct {
 	// machine may be used only inside node.View, except for GetRoster and GetTime.
 	machine *state.Machine
 	// reserving applies the commands to machine.
-	reserving reservingMachine
-	liveness  liveness
-	contact   workerContact
-	leases    leases
-	commits   commitQueue
-	evictions evictionTracker
+	reserving      reservingMachine
+	liveness       liveness
+	contact        workerContact
+	leases         leases
+	commits        commitQueue
+	evictions      evictionTracker
+	refusedWorkers refusedWorkers
 	// unknownLeasesSince has, by member index, the time since which every call for its leases has failed. Only enforceRetention uses it.
 	unknownLeasesSince map[int]time.Time
 	// sharedSnapshot encodes snapshotProposal.
@@ -112,6 +113,7 @@ func Open(config Config) (*Service, error) {
 	s.startControlLoops(ctx)
 	s.tasks.GoLoop(ctx, s.runClockReader)
 	s.tasks.GoLoop(ctx, s.monitorWorkerContact)
+	s.tasks.GoLoop(ctx, s.monitorReplacement)
 	s.tasks.GoLoop(ctx, s.runCommitter)
 	return s, nil
 }
@@ -124,6 +126,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	catalog.CheckRestoreProcedure.Handle(mux, s.LocateLeader, s.checkRestoreAttempt)
 	catalog.RecordRefusalProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.recordRefusal)
 	listOutdatedWorkersProcedure.Handle(mux, s.LocateLeader, s.listOutdatedWorkers)
+	listRefusedWorkersProcedure.Handle(mux, s.listRefusedWorkers)
 	memberStatusProcedure.Handle(mux, s.getMemberStatus)
 	countReachedWorkersProcedure.Handle(mux, s.serveReachedWorkerCount)
 	listHealthProcedure.Handle(mux, s.listHealth)

@@ -56,6 +56,9 @@ const issuedExtentsPrefix keyPrefix = 'I' // end of the range -> its start
 // tokenPrefix lists the tokens that this catalog has issued. It is never swept.
 const tokenPrefix keyPrefix = 'K' // token -> revision of its first use
 
+// termPrefix lists the ended terms of this catalog's log. It is never swept, because a worker may be down for any time.
+const termPrefix keyPrefix = 'J' // term, logposition.Position.TermID -> index of its last command
+
 // followerMarkPrefix is never swept, because a follower may be down for any time.
 const followerMarkPrefix keyPrefix = 'F' // follower ID -> mark
 

@@ -22,6 +22,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -56,6 +57,8 @@ type header struct {
 	FirstEpoch catalog.Revision `cbor:"23,keyasint,omitempty"`
 	// LastEpoch is the revision at which the latest epoch started. No commit has been lost since.
 	LastEpoch catalog.Revision `cbor:"300,keyasint,omitempty"`
+	// LastEntry is the log entry of the last command since version 5, without its generation. termPrefix has the earlier terms.
+	LastEntry logposition.Position `cbor:"301,keyasint,omitzero"`
 	// IDOffset is the distance from an epoch's time to its first ID.
 	IDOffset    int64  `cbor:"22,keyasint,omitempty"`
 	SweepCursor []byte `cbor:"7,keyasint,omitempty"`
@@ -112,6 +115,7 @@ type Machine struct {
 	// copySizes and copyRefusals are the arguments of SetCopySizes. They only guide the leader.
 	copySizes    catalog.CopySizes
 	copyRefusals CopyRefusals
+	entry        logEntry
 }
 
 // memory is what Restore rebuilds.
@@ -222,6 +226,7 @@ func (m *Machine) Apply(store kv.Writer, encoded []byte) any {
 	m.Revision++
 	m.unsweptKeyCount++
 	tx := &transaction{Machine: m, store: store, version: proposal.Version}
+	tx.recordEntry()
 	tx.advanceTime(proposal.Time.UnixMicro())
 	tx.maybeSkipLostColumnIDs()
 	tx.maybeUpgradeTables()
@@ -247,6 +252,7 @@ func (m *Machine) StartGeneration(store kv.Writer, firstID uint64) {
 	m.SchemaRevision = m.Revision
 	m.NextTable += skippedTableCount
 	tx := &transaction{Machine: m, store: store, version: formatVersion}
+	tx.endTerm() // The new generation may issue the same term.
 	tx.skipExtentsBelow(snapshot.ExtentID(firstID))
 	for _, w := range m.workers {
 		tx.skipEmptyExtents(w)

@@ -36,6 +36,7 @@ var policiesByPrefix = map[keyPrefix]restorePolicy{
 
 	workerPrefix:  keepTarget,
 	tokenPrefix:   keepTarget,
+	termPrefix:    keepTarget,
 	tableIDPrefix: keepTarget, // FinishRestore adds the IDs of the backup.
 
 	receiptPrefix: keepBoth,
@@ -92,6 +93,7 @@ var policiesByHeaderField = map[string]restorePolicy{
 	"HasRefusals":                keepBackup,
 
 	"Version":               keepTarget,
+	"LastEntry":             keepTarget,
 	"HasBegunComparisons":   keepTarget,
 	"Version3LostRestoreID": keepTarget,
 	"HadNoLegacyIDOffset":   keepTarget,

@@ -65,13 +65,17 @@ func (c *splitCluster) startWorker(coordinatorAddress string) (*Worker, error) {
 }
 
 func (c *splitCluster) startNamedWorker(name string, disk *vfstest.Memory, coordinatorAddress string) (*Worker, error) {
+	return c.startWorkerWithJoin(name, disk, listMembersAt(coordinatorAddress))
+}
+
+func (c *splitCluster) startWorkerWithJoin(name string, disk *vfstest.Memory, coordinators []rpc.Peer) (*Worker, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
 	mux := new(rpc.Mux)
 	transport := c.listen(name, mux)
 	return Start(ctx, Config{Mux: mux, Parallelism: 1, Storage: replication.Config{
 		FS: disk, Directory: "data", Self: rpc.Peer{Name: name, Address: name}, Transport: transport,
-		Catalog: catalog.NewClient(transport, listMembersAt(coordinatorAddress)),
+		Catalog: catalog.NewClient(transport, coordinators),
 	}})
 }
 

@@ -66,8 +66,8 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	cores := cpu.NewScheduler(config.Parallelism)
 	cores.OnHeavyJob = config.OnHeavyJob
 	timesource.ServeWallClock(config.Mux)
-	catalog.ServeCoordinatorPings(config.Mux, config.Storage.Transport)
 	storage := config.Storage
+	storage.Catalog.ServeCoordinatorPings(config.Mux, storage.Transport)
 	storage.Catalog.ServeCoordinatorLists(config.Mux)
 	storage.Resources.Memory, storage.Resources.Cores, storage.Resources.CoreCount = config.Memory, cores, config.Parallelism
 	log, err := replication.Open(ctx, storage)

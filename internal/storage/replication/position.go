@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"path"
-	"reflect"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
@@ -17,7 +16,7 @@ import (
 
 const (
 	positionFileName    = "position"
-	positionFileVersion = 1
+	positionFileVersion = 2
 	// positionInterval bounds the age of the file after a crash. A write for each commit would double the fsyncs of a batch.
 	positionInterval = 5 * time.Second
 )
@@ -51,7 +50,7 @@ func (n *Node) storePositions(ctx context.Context) {
 	for isRunning := true; isRunning; {
 		isRunning = clock.Sleep(ctx, positionInterval) == nil
 		observation := n.config.Catalog.GetObservation()
-		if observation.Position == (logposition.Position{}) || reflect.DeepEqual(observation, stored) {
+		if observation.Position == (logposition.Position{}) || observation == stored {
 			continue
 		}
 		file := positionFile{Version: positionFileVersion, ClusterID: n.session.Load().GetClusterID(), Observation: observation}

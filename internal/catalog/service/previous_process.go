@@ -1,0 +1,65 @@
+package service
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// If a majority of the members has moved at once, their previous processes have a quorum, and no member tells them of the move.
+// The workers of their roster do. A cold copy gets the same answers, but only until one of its own workers has registered.
+
+// newMovedError is the error of a previous process.
+func (s *Service) newMovedError() error {
+	return errcode.New(errcode.CatalogUnavailable, "the workers of coordinator %s follow coordinators that have moved to other addresses; "+
+		"stop this previous process, or if it belongs to a copy, start the copy's workers", s.config.Consensus.Name)
+}
+
+// isPreviousProcess asks workers for their coordinators. It reports whether one answers, and all that answer have recorded a move from these.
+func (s *Service) isPreviousProcess(ctx context.Context, workers []rpc.Peer) bool {
+	own := s.getCoordinatorList()
+	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	lists := make([]*catalog.CoordinatorList, len(workers))
+	var calls panics.WaitGroup
+	for index, worker := range workers {
+		calls.Go(func() {
+			list, err := catalog.GetCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, worker, new(struct{}))
+			if err != nil {
+				return
+			}
+			if lists[index] = list; !list.HasReplaced(&own) {
+				cancel() // No other answer changes the result.
+			}
+		})
+	}
+	calls.Wait()
+	lists = slices.DeleteFunc(lists, func(list *catalog.CoordinatorList) bool { return list == nil })
+	return len(lists) > 0 && !slices.ContainsFunc(lists, func(list *catalog.CoordinatorList) bool { return !list.HasReplaced(&own) })
+}
+
+// checkReplacement precedes the first snapshot of a process, for which the workers are not yet down.
+func (s *Service) checkReplacement(ctx context.Context) error {
+	sample, _ := sampleWorkers(s.listMemberWorkers(), 0)
+	if s.isPreviousProcess(ctx, sample) {
+		return s.newMovedError()
+	}
+	return nil
+}
+
+// monitorReplacement maintains workerContact.isReplaced. It makes calls only while every worker is down.
+func (s *Service) monitorReplacement(ctx context.Context) {
+	for round := 0; clock.Sleep(ctx, contactInterval) == nil; round++ {
+		var sample []rpc.Peer
+		if isUp := func(worker snapshot.Worker) bool { return !worker.Down }; !slices.ContainsFunc(s.GetRoster().Workers, isUp) {
+			sample, _ = sampleWorkers(s.listMemberWorkers(), round)
+		}
+		s.contact.isReplaced.Store(len(sample) > 0 && s.isPreviousProcess(ctx, sample))
+	}
+}

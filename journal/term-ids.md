@@ -1,0 +1,44 @@
+# Telling an outdated copy of the coordinators from their successors
+
+## Problem
+
+A worker knows the last log entry that it has seen. After a move, it must follow the coordinators if they have that entry, and refuse them otherwise. Terms and indexes cannot decide that, because a copy issues the same ones as its original.
+
+The [first rule](address-epochs.md#a-copy-of-running-coordinators) inferred it from the length of each member's log when that left an address. It refused two ordinary operations, and needed a condition for each. A model tester then
+[lost 20 of 30 batches](bugs/restarted-worker-followed-an-outdated-copy.md) in four cases in which the copy had no such record.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Compare the departures by member name | Not built. A directory of 0.4.0 has none, and an empty member that keeps its address looks like one whose log the others have copied. |
+| Record the revisions that each epoch skips | Not built. The copy commits registrations and health changes before its first epoch, under the revisions of the lost commits. |
+| Record the first index of each term | Not built. If the original restarts right after the copy, both start the same term at the same index. |
+| **Record a random ID and the last index of each term** | Chosen. |
+
+Each log entry already has the random ID of the process that has proposed it, so the log's format stays. The ID of a term is that of its first command. A copy starts with an election, and shares no process with its original,
+so it ends the copied term at the copied index, and gives every later one another ID. The catalog thus has an entry exactly if it has the term with that ID, up to that index. A leader commits a barrier before it concludes that it lacks one.
+
+A worker can only be refused if a commit is lost, so no restart, move, replacement or cold copy needs an exception. The addresses decide only whether a loss is accepted: a start of all coordinators on earlier directories is a documented state, in which the workers keep their copies.
+Such a worker registers again, or its lost position would make it refuse the next move.
+
+The position is in the header of every call, because a member that keeps its address redirects a running worker to the copy without any registration or announcement.
+
+## Cost
+
+A header has about 25 more bytes, and the catalog one record for each election. A leader with the worker's addresses compares only their hash.
+With 3 coordinators and 3 workers on one loaded machine, and 600 successive batches of one record in each of three alternating runs:
+
+| Build | Median latency of a batch | CPU time of the coordinators |
+|---|---|---|
+| Before | 3.16, 3.04, 3.11 ms | 1.01, 1.10, 1.10 s |
+| With term IDs | 3.03, 3.06, 3.21 ms | 1.06, 1.09, 1.08 s |
+| Also with the position stored before each acknowledgement | 4.58, 4.45, 4.72 ms | 1.09, 1.20, 1.08 s |
+
+## What remains
+
+- **The last 5 s before a crash of the workers.** A worker's files are equal whether its last batches were committed or not, so only a second durable write, between the commit and the acknowledgement, can tell.
+  The prototype in the last row closed this case. It was not kept: it adds half to the latency of every small batch, and makes the reply for a committed batch wait for a disk that may hang, against a mistake that the guide forbids.
+  A write without an fsync would not survive a power loss, which is the likely cause of a crash of all workers.
+- **Commits that no reachable worker has seen.** Nothing outside the lost directories has a trace of them.
+- **A copy that keeps every address, or on which `recover` has run.** The first is equal to a rollback in place, and the second to the recovery of a lost quorum.
