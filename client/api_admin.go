@@ -18,8 +18,8 @@ type Table struct {
 	// Epoch changes whenever the catalog may have lost commits, as in a restore, and when a coordinator first leads after its start.
 	// It is 0 in a TableList, and for a restricted token.
 	Epoch uint64 `json:"epoch,omitempty,string"`
-	// LastRestore is nil if release 0.5.0 or later has not restored the catalog, in a TableList, and for a restricted token.
-	LastRestore *RestoreTimes `json:"last_restore,omitempty"`
+	// Restores has the restores by release 0.5.0 or later that have led to the catalog, oldest first. It is empty in a TableList, and for a restricted token.
+	Restores []RestoreTimes `json:"restores,omitempty"`
 }
 
 // RestoreTimes bounds the commits that a restore may have lost.

@@ -60,8 +60,8 @@ type Table struct {
 	ReplicaCount int `cbor:"120,keyasint,omitempty"`
 	// Epoch is the first revision of the epoch in which the table was listed. It is never stored here.
 	Epoch Revision `cbor:"300,keyasint,omitempty"`
-	// LastRestore is that of the catalog when the table was listed, or nil. It is never stored here.
-	LastRestore *RestoreTimes `cbor:"510,keyasint,omitempty"`
+	// Restores are those of the catalog when the table was listed. They are never stored here.
+	Restores []RestoreTimes `cbor:"510,keyasint,omitempty"`
 }
 
 // RestoreTimes bounds the commits that a restore may have lost. Both are catalog times in microseconds since the Unix epoch.

@@ -83,10 +83,10 @@ func TestImportSplitsARecordThatExceedsOneCommand(t *testing.T) {
 		actual, err := coordinator.GetTable(ctx, "wide")
 		require.NoError(c.t, err)
 		require.Greater(c.t, actual.Epoch, listed.Epoch, "a restore starts an epoch")
-		require.Nil(c.t, listed.LastRestore)
-		require.NotNil(c.t, actual.LastRestore)
-		require.Greater(c.t, actual.LastRestore.Time, actual.LastRestore.BackupTime)
-		actual.Epoch, actual.LastRestore = 0, nil // They are no part of the stored definition.
+		require.Empty(c.t, listed.Restores)
+		require.Len(c.t, actual.Restores, 1)
+		require.Greater(c.t, actual.Restores[0].Time, actual.Restores[0].BackupTime)
+		actual.Epoch, actual.Restores = 0, nil // They are no part of the stored definition.
 		require.Equal(c.t, expected, actual)
 	})
 }

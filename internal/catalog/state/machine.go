@@ -71,8 +71,8 @@ type header struct {
 	// RestoreToken and FailedRestoreTokens are the catalog.RestoreTokens of RestoreAttempt.
 	RestoreToken        snapshot.Token   `cbor:"80,keyasint,omitempty"`
 	FailedRestoreTokens []snapshot.Token `cbor:"81,keyasint,omitempty"`
-	// LastRestore is nil before the first FinishRestore since version 5.
-	LastRestore *catalog.RestoreTimes `cbor:"510,keyasint,omitempty"`
+	// Restores has those of the backup's source, and then the last FinishRestore. It omits those before version 5.
+	Restores []catalog.RestoreTimes `cbor:"510,keyasint,omitempty"`
 	// RestoreStep is the last step of RestoreAttempt that has been applied.
 	RestoreStep RestoreStep `cbor:"180,keyasint,omitempty"`
 	// HasOwnRecords is set during a restore unless an attempt of a release before 0.5.0 has replaced this cluster's receipts and Kafka group.

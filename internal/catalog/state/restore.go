@@ -338,6 +338,6 @@ func (tx *transaction) continueTime(source *header) {
 	tx.addTimeStep(source.Time, now)
 	tx.setTimeConfirmed(isConfirmed)
 	if tx.version >= version5 {
-		tx.LastRestore = &catalog.RestoreTimes{BackupTime: source.Time, Time: now}
+		tx.Restores = append(slices.Clone(source.Restores), catalog.RestoreTimes{BackupTime: source.Time, Time: now})
 	}
 }

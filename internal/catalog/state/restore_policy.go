@@ -115,7 +115,7 @@ var policiesByHeaderField = map[string]restorePolicy{
 	"LegacySchemaRevision":    renewFromBoth,
 	"LastSnapshot":            renewFromBoth,
 	"LastEpoch":               renewFromBoth,
-	"LastRestore":             renewFromBoth,
+	"Restores":                renewFromBoth,
 	"NextTable":               renewFromBoth,
 	"NextExtent":              renewFromBoth,
 	"RestoredExtentEnd":       renewFromBoth,

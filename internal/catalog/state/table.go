@@ -133,7 +133,7 @@ func (m *Machine) ListTables(name string, now int64) (*catalog.TableList, error)
 
 func (m *Machine) describeTable(t *table, now int64) *catalog.Table {
 	description := *t.Definition
-	description.ReplicaCount, description.Epoch, description.LastRestore = t.ReplicaCount, m.LastEpoch, m.LastRestore
+	description.ReplicaCount, description.Epoch, description.Restores = t.ReplicaCount, m.LastEpoch, m.Restores
 	description.LegacyRetractions = m.listLegacyRetractions(t)
 	description.HasLegacyIdentities = t.hasLegacyIdentities(m.getLifetimeClock(now))
 	if cutoff := t.getCutoff(now); cutoff != noCutoff {

@@ -19,7 +19,7 @@ type omission struct {
 	OldestTime int64 `json:"oldest_time"`
 	// ChangeTime is their latest status change time, which is not before the last rotation.
 	ChangeTime int64 `json:"change_time"`
-	// TableID and RestoreTime are those of the table at the creation of the mark, or 0 if it did not exist or had not been restored.
+	// TableID and RestoreTime are those of the table and of its last restore at the creation of the mark, or 0 if it did not exist or had not been restored.
 	TableID     uint32 `json:"table_id,omitempty"`
 	RestoreTime int64  `json:"restore_time,omitempty"`
 }
@@ -45,9 +45,7 @@ func (f *follower) describeOmission(ctx context.Context, start *startMark, rotat
 	} else if err != nil {
 		return nil, err
 	}
-	if omitted.TableID = table.ID; table.LastRestore != nil {
-		omitted.RestoreTime = table.LastRestore.Time.UnixMicro()
-	}
+	omitted.TableID, omitted.RestoreTime = table.ID, getRestoreTime(table)
 	return omitted, nil
 }
 
@@ -60,14 +58,16 @@ func (f *follower) readChangeTime(path string) time.Time {
 	return time.Unix(status.Ctim.Unix())
 }
 
-// mayHaveLostRecords reports whether a follower may have stored an omitted file between the backup and the last restore of table.
-func (o *omission) mayHaveLostRecords(table *client.Table) bool {
-	restore := table.LastRestore
-	if restore == nil {
-		return false
-	}
-	// A mark that was created beside this table before the restore comes from the backup's source, which had every earlier mark.
-	isFromSource := o.TableID == table.ID && o.RestoreTime != restore.Time.UnixMicro()
+// listDoubtfulRestores returns the restores of table that may have lost records of an omitted file. o may be nil.
+func (o *omission) listDoubtfulRestores(table *client.Table) []client.RestoreTimes {
+	return slices.DeleteFunc(slices.Clone(table.Restores), func(restore client.RestoreTimes) bool { return o == nil || !o.mayHaveLostRecords(table.ID, restore) })
+}
+
+// mayHaveLostRecords reports whether a follower may have stored an omitted file between a restore of the table tableID and its backup.
+func (o *omission) mayHaveLostRecords(tableID uint32, restore client.RestoreTimes) bool {
+	// A mark that was created beside this table before the restore comes from the backup's source. That had every earlier mark,
+	// unless a restore after the backup had lost one.
+	isFromSource := o.TableID == tableID && o.RestoreTime < restore.BackupTime.UnixMicro()
 	return !isFromSource && o.ChangeTime >= restore.BackupTime.UnixMicro() && o.OldestTime <= restore.Time.UnixMicro()
 }
 
@@ -77,16 +77,16 @@ func (f *follower) reviewOmission(ctx context.Context) error {
 		return nil
 	}
 	table, err := f.config.Cluster.GetTable(ctx, f.config.Table)
-	if err == nil && f.log.start.Omission.mayHaveLostRecords(table) {
+	if err == nil && len(f.log.start.Omission.listDoubtfulRestores(table)) > 0 {
 		err = f.readStartMark(ctx) // The backup may have the mark of an earlier start.
 	}
 	if f.isOmissionReviewed = err == nil; err != nil {
 		return ctx.Err() // The table may not exist yet, or a restore is in progress. The next poll repeats the request.
 	}
-	if omitted := f.log.start.Omission; omitted != nil && omitted.mayHaveLostRecords(table) {
-		f.addGap(f.newGapWithoutContent(f.path, "restore", table.LastRestore.Time.UnixMicro()),
+	for _, restore := range f.log.start.Omission.listDoubtfulRestores(table) {
+		f.addGap(f.newGapWithoutContent(f.path, "restore", restore.Time.UnixMicro()),
 			"the catalog was restored from a backup of %s, which has no follower of this log, and the files that were rotated since are not loaded; "+
-				"if the log was followed after that backup, ingest them without --follow; then run loads --accept", table.LastRestore.BackupTime.Format(time.RFC3339))
+				"if the log was followed after that backup, ingest them without --follow; then run loads --accept", restore.BackupTime.Format(time.RFC3339))
 	}
 	return nil
 }

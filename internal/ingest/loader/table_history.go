@@ -17,10 +17,10 @@ type tableHistory struct {
 
 // getRestoreTime returns the time of the catalog's last restore in Unix microseconds, or 0.
 func getRestoreTime(table *client.Table) int64 {
-	if table.LastRestore == nil {
+	if len(table.Restores) == 0 {
 		return 0
 	}
-	return table.LastRestore.Time.UnixMicro()
+	return table.Restores[len(table.Restores)-1].Time.UnixMicro()
 }
 
 func (h *tableHistory) recordTable(table *client.Table) {

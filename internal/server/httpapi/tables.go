@@ -63,7 +63,7 @@ func addTableRoutes(r *router, reader tableReader, fetchTable func(ctx context.C
 		}
 		converted := convertTable(table)
 		if !incoming.user.Restriction.IsRestricted() { // Only a loader needs it, and it describes the cluster and not the table.
-			converted.Epoch, converted.LastRestore = uint64(table.Epoch), convertRestoreTimes(table.LastRestore)
+			converted.Epoch, converted.Restores = uint64(table.Epoch), convertAll(table.Restores, convertRestoreTimes)
 		}
 		return converted, incoming.user.Restriction.CheckTable(table.Schema)
 	})
@@ -87,11 +87,8 @@ func convertTable(table *catalog.Table) client.Table {
 	return converted
 }
 
-func convertRestoreTimes(times *catalog.RestoreTimes) *client.RestoreTimes {
-	if times == nil {
-		return nil
-	}
-	return &client.RestoreTimes{BackupTime: time.UnixMicro(times.BackupTime).UTC(), Time: time.UnixMicro(times.Time).UTC()}
+func convertRestoreTimes(times catalog.RestoreTimes) client.RestoreTimes {
+	return client.RestoreTimes{BackupTime: time.UnixMicro(times.BackupTime).UTC(), Time: time.UnixMicro(times.Time).UTC()}
 }
 
 func convertColumn(column schema.Column) client.Column {
