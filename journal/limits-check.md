@@ -75,7 +75,7 @@ Eight concurrent rankings per group, or tables of text extremes, still get 429 o
 
 These have a fixed bound, but no reservation:
 
-- the [caches](bugs/text-arguments-are-not-reserved.md) of one expression, up to 32 MiB for each thread, and the arguments of a generated column during a write;
+- the first 1 MiB of the [caches](bugs/text-arguments-are-not-reserved.md) of one expression, and the first 4 MiB of its arguments, for each thread;
 - the rows of a merged table of groups, up to 64 MiB and their text extremes, and the encoding of a leaf's table;
 - the rows of the leaders of a ranking per group, up to what one query may reserve. Keeping their reservation refused rankings with 180,000 leaders that had been answered with 256 MiB;
 - the text extremes in a verifier of the keyed exchange, which are as large as its reserved input;

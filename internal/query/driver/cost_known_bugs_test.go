@@ -40,7 +40,7 @@ func TestRankingOfFlatURLsReadsNoMoreWithDayFiles(t *testing.T) {
 
 func TestHavingWithLittleMemorySendsBytesInProportionToTheRecords(t *testing.T) {
 	shorttest.Skip(t)
-	const text, batchCount, scale = "SELECT url, count(*) FROM t GROUP BY 1 HAVING count(*) > 3", 256, 8
+	const text, batchCount, scale = "SELECT url, customer, count(*) FROM t GROUP BY 1, 2 HAVING count(*) > 3", 256, 8
 	large, small := measureFlatCost(t, text, batchCount, false, 32<<20), measureFlatCost(t, text, batchCount/scale, false, 32<<20)
 	knownbug.ExpectFailure(t, "over maxRatio", checkByteRatio(large.sentBytes, small.sentBytes, 2.5*scale))
 }

@@ -21,7 +21,12 @@ import (
 
 // allowsSingleGroupSearch reports whether restrictToGroups selects exactly one group of scope, and package topk can express ranking.
 func allowsSingleGroupSearch(scope *operation.Scope, ranking keyed.Ranking) bool {
-	return len(scope.GroupBy) > 0 && len(scope.RankedKeys) == 1 && ranking.K > 0 && !ranking.KeepsTies && ranking.MinTotal == nil &&
+	return len(scope.GroupBy) > 0 && hasOnePlainKey(scope) && ranking.K > 0 && !ranking.KeepsTies && ranking.MinTotal == nil
+}
+
+// hasOnePlainKey reports whether scope ranks one key, and has no time bucket.
+func hasOnePlainKey(scope *operation.Scope) bool {
+	return len(scope.RankedKeys) == 1 &&
 		!slices.ContainsFunc(slices.Concat(scope.GroupBy, scope.RankedKeys), func(key plan.GroupKey) bool { return key.Bucket != nil })
 }
 
@@ -31,7 +36,7 @@ func (e *execution) searchSingleGroups(
 ) (searched []int, _ error) {
 	// Each search has rounds of its own, which cost a task about as much as sending minTaskRecords keys.
 	const maxSearchCount, minTaskRecords = 16, 4096
-	if !allowsSingleGroupSearch(&scope, search.Ranking) {
+	if !allowsSingleGroupSearch(&scope, search.Ranking) && !allowsMinTotalSearch(&scope, search.Ranking) {
 		return nil, nil
 	}
 	minCount := uint64(e.whole.taskCount*minTaskRecords) >> e.service.config.SizeShift
@@ -41,8 +46,8 @@ func (e *execution) searchSingleGroups(
 		if search.Groups[group].Count < minCount && !choice.Force(choice.SingleGroups) {
 			break
 		}
-		totals, err := e.searchSingleGroup(ctx, scope, search, search.Groups[group].Key)
-		if errcode.Get(err) == errcode.TooLarge {
+		totals, isComplete, err := e.searchSingleGroup(ctx, scope, search, search.Groups[group].Key)
+		if errcode.Get(err) == errcode.TooLarge || err == nil && !isComplete {
 			break
 		}
 		if err != nil {
@@ -53,18 +58,30 @@ func (e *execution) searchSingleGroups(
 	return searched, nil
 }
 
-func (e *execution) searchSingleGroup(ctx context.Context, scope operation.Scope, search *grouped.LeaderQuery, group aggregate.GroupKey) ([]keyed.KeyTotal, error) {
+// searchSingleGroup returns the leaders of group, unless isComplete is false.
+func (e *execution) searchSingleGroup(
+	ctx context.Context, scope operation.Scope, search *grouped.LeaderQuery, group aggregate.GroupKey,
+) (_ []keyed.KeyTotal, isComplete bool, _ error) {
 	filter := restrictToGroups(scope.Filter, scope.GroupBy, [][]value.Value{group.AppendCells(nil)})
-	found, err := e.findTopGroups(ctx, operation.Scope{Filter: filter, Column: scope.RankedKeys[0].Column, Weight: scope.Weight}, topk.Query{
+	groupScope := operation.Scope{Filter: filter, Column: scope.RankedKeys[0].Column, Weight: scope.Weight}
+	query := topk.Query{
 		K:               search.Ranking.K,
 		Order:           topk.Order{LargestKeyFirst: search.Ranking.PrefersLargestKey, NullSumsFirst: search.Ranking.NullSumsFirst},
 		IncludesNullKey: !search.SkipsNullKey,
-	})
-	totals := make([]keyed.KeyTotal, len(found))
-	for index, each := range found {
+	}
+	if allowsMinTotalSearch(&scope, search.Ranking) {
+		return e.findMinTotalLeaders(ctx, groupScope, query, search.Ranking)
+	}
+	found, err := e.findTopGroups(ctx, groupScope, query)
+	return listKeyTotals(found), true, err
+}
+
+func listKeyTotals(groups []topk.Group) []keyed.KeyTotal {
+	totals := make([]keyed.KeyTotal, len(groups))
+	for index, each := range groups {
 		totals[index] = keyed.KeyTotal{Key: aggregate.NewGroupKey([]value.Value{each.Key}), Total: each.Total}
 	}
-	return totals, err
+	return totals
 }
 
 // listTiedGroups returns the indexes of the rows whose sum at sumIndex is NULL or not positive. It is likely that no key of such a group

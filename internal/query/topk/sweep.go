@@ -75,15 +75,7 @@ func (s *search) sweepWithPilot(ctx context.Context) (bool, error) {
 	if s.hasTooManyTies(float64(tieCount) * pilot.getScale()) {
 		s.bounds.residual = bound
 	}
-	switch s.isReusable = true; {
-	case pilot.sliceBits == 0:
-		s.keepCandidates(pilot.keys)
-	case s.hasManyHeavyCollisions(pilot):
-		s.isReusable, err = false, s.sweepAndVerify(ctx, pilot)
-	default:
-		err = s.sweepSlices(ctx, pilot)
-	}
-	if err != nil {
+	if err := s.sweepAboveResidual(ctx, pilot); err != nil {
 		return false, err
 	}
 	// An estimate would count a verified leader twice: in best and as a candidate.
@@ -101,6 +93,19 @@ func (s *search) sweepWithPilot(ctx context.Context) (bool, error) {
 	isProven, err := s.resolveTies(ctx, 2*s.K*len(pilot.keys)/tieCount)
 	s.hasUnresolvedTies = err == nil && !isProven && s.hasTooManyTies(float64(tieCount)*s.measurePilotScale(pilot))
 	return isProven, err
+}
+
+// sweepAboveResidual makes each key above the residual a candidate, or counts it exactly. It raises the residual if the candidates are too many.
+func (s *search) sweepAboveResidual(ctx context.Context, pilot *pilot) (err error) {
+	switch s.isReusable = true; {
+	case pilot.sliceBits == 0:
+		s.keepCandidates(pilot.keys)
+	case s.hasManyHeavyCollisions(pilot):
+		s.isReusable, err = false, s.sweepAndVerify(ctx, pilot)
+	default:
+		err = s.sweepSlices(ctx, pilot)
+	}
+	return err
 }
 
 // hasTooManyTies reports whether tieCount keys are more than a sweep lists as candidates.
