@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,10 +110,17 @@ func (m *StallMonitor) ListHungCalls() []*PendingCall {
 	return nil
 }
 
-// DetectHangs updates ListHungCalls and then calls onTick once a second, until ctx ends.
-func (m *StallMonitor) DetectHangs(ctx context.Context, timeoutSeconds int64, onTick func()) {
-	for clock.Sleep(ctx, time.Second) == nil {
+// DetectHangs updates ListHungCalls and then calls onTick once a second, until ctx ends. It logs the start and the end of each hang.
+func (m *StallMonitor) DetectHangs(ctx context.Context, timeoutSeconds int64, logger *slog.Logger, onTick func()) {
+	for wasHung := false; clock.Sleep(ctx, time.Second) == nil; {
 		m.countTick(timeoutSeconds)
+		calls := m.ListHungCalls()
+		if len(calls) > 0 && !wasHung {
+			logger.Error("disk is failing", "error", calls[0].Describe())
+		} else if len(calls) == 0 && wasHung {
+			logger.Info("hung disk calls have returned")
+		}
+		wasHung = len(calls) > 0
 		onTick()
 	}
 }

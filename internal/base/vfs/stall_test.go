@@ -2,6 +2,7 @@ package vfs_test
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -23,7 +24,7 @@ func runMonitor(t *testing.T, test func(*testing.T, *vfs.StallMonitor)) {
 		defer detector.Wait()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		detector.Go(func() { monitor.DetectHangs(ctx, timeoutSeconds, func() {}) })
+		detector.Go(func() { monitor.DetectHangs(ctx, timeoutSeconds, slog.New(slog.DiscardHandler), func() {}) })
 		test(t, monitor)
 	})
 }

@@ -49,15 +49,8 @@ func (l *stateLock) lockUnlessHung(ctx context.Context) (isLocked bool) {
 
 // detectHungCalls runs until ctx ends. It takes no lock that a hung call can hold.
 func (n *Node) detectHungCalls(ctx context.Context) {
-	hadHungCalls, wasHung := false, false
-	n.config.Stalls.DetectHangs(ctx, diskTimeoutSeconds, func() {
-		calls := n.config.Stalls.ListHungCalls()
-		if len(calls) > 0 && !hadHungCalls {
-			n.config.Logger.Error("disk is failing", "error", calls[0].Describe())
-		} else if len(calls) == 0 && hadHungCalls {
-			n.config.Logger.Info("hung disk calls have returned")
-		}
-		hadHungCalls = len(calls) > 0
+	wasHung := false
+	n.config.Stalls.DetectHangs(ctx, diskTimeoutSeconds, n.config.Logger, func() {
 		call := n.findHungCall()
 		if call != nil && !wasHung {
 			close(*n.mu.diskHung.Load())

@@ -45,9 +45,9 @@ func (e *execution) exchangeAroundLargeGroups(ctx context.Context, split plan.Sp
 	if err != nil {
 		return nil, nil, err
 	}
-	splitKeys, partitions := selectElements(query.GroupBy, split.KeyIndexes), make([][]value.Value, len(large))
+	splitKeys, partitions := postprocess.SelectElements(query.GroupBy, split.KeyIndexes), make([][]value.Value, len(large))
 	for index, keys := range large {
-		partitions[index] = selectElements(keys, split.KeyIndexes)
+		partitions[index] = postprocess.SelectElements(keys, split.KeyIndexes)
 	}
 	if len(splitKeys) < len(query.GroupBy) {
 		filter := excludeGroups(restrictToGroups(query.Filter, splitKeys, partitions), query.GroupBy, large)
@@ -67,14 +67,6 @@ func (e *execution) exchangeGroupRows(ctx context.Context, filter *plan.Predicat
 		return e.exchangeGroups(ctx, filter, newGroupExchange(e.request.Query, split), consume)
 	}
 	return collectRows(ctx, split, runPass, estimateDecodedBytes, false)
-}
-
-func selectElements[T any](elements []T, indexes []int) []T {
-	selected := make([]T, len(indexes))
-	for position, index := range indexes {
-		selected[position] = elements[index]
-	}
-	return selected
 }
 
 // trySplits calls exchange with the split that leaves the most steps to the verifiers, and with a hash of all keys if that does not fit the memory.

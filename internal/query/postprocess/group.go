@@ -43,11 +43,11 @@ func groupRows(ctx context.Context, grouping *plan.Grouping, rows []row) ([]row,
 			result := &results[index][len(grouping.Keys)+callIndex]
 			switch {
 			case call.Aggregate.Function == plan.Collect:
-				*result, err = arrays.collectValues(ctx, call, selectElements(rows, groups[index]))
+				*result, err = arrays.collectValues(ctx, call, SelectElements(rows, groups[index]))
 			case call.Weight != nil:
-				*result, err = computeWeightedAggregate(ctx, call, selectElements(rows, groups[index]))
+				*result, err = computeWeightedAggregate(ctx, call, SelectElements(rows, groups[index]))
 			default:
-				*result, err = computeAggregate(ctx, call, selectElements(arguments, groups[index]))
+				*result, err = computeAggregate(ctx, call, SelectElements(arguments, groups[index]))
 			}
 			err = cmp.Or(err, pacer.AddSteps(1+len(groups[index])))
 		}

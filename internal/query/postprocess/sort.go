@@ -68,10 +68,11 @@ func sortRows(ctx context.Context, order []plan.SortKey, rows []row, nextSteps [
 		maxCount = min(maxCount, min(nextSteps[0].Limit.Offset, maxCount)+min(nextSteps[0].Limit.Count, maxCount))
 	}
 	indexes, _, err := sortIndexes(ctx, order, rows, maxCount)
-	return selectElements(rows, indexes), err
+	return SelectElements(rows, indexes), err
 }
 
-func selectElements[Element any](elements []Element, indexes []int) []Element {
+// SelectElements returns the elements at indexes, in the order of indexes.
+func SelectElements[Element any](elements []Element, indexes []int) []Element {
 	selected := make([]Element, len(indexes))
 	for position, index := range indexes {
 		selected[position] = elements[index]

@@ -57,11 +57,11 @@ func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row
 			current.neighborArguments.programs = arguments.programs
 		}
 		if limits != nil {
-			current.findRanges(selectElements(limits, members))
+			current.findRanges(SelectElements(limits, members))
 		}
 		compute := current.computeValue
 		if call.Function == "" {
-			compute = newFrameAggregator(current, selectElements(aggregated, members)).computeValue
+			compute = newFrameAggregator(current, SelectElements(aggregated, members)).computeValue
 		}
 		for position, index := range members {
 			result, err := compute(position)

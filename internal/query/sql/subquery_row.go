@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/postprocess"
 	"github.com/shardstat/shardstat/internal/query/sql/syntax"
 )
 
@@ -49,8 +50,8 @@ func (s *scope) bindRowMembership(row, subquery *syntax.Node) *expression.Node {
 	}
 	if !slices.ContainsFunc(fields, (*expression.Node).CanFail) { // An earlier field may guard a later one against an error.
 		order := orderByDistinctCount(rows, len(fields))
-		fields, columns = selectElements(fields, order), selectElements(columns, order)
-		rows = mapSlice(rows, func(row []value.Value) []value.Value { return selectElements(row, order) })
+		fields, columns = postprocess.SelectElements(fields, order), postprocess.SelectElements(columns, order)
+		rows = mapSlice(rows, func(row []value.Value) []value.Value { return postprocess.SelectElements(row, order) })
 	}
 	rows = slices.SortedFunc(slices.Values(rows), func(a, b []value.Value) int { return slices.CompareFunc(a, b, value.Compare) })
 	return s.newRowCondition(fields, columns, rows)
@@ -69,10 +70,6 @@ func orderByDistinctCount(rows [][]value.Value, columnCount int) []int {
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(distinctCounts[a], distinctCounts[b]) })
 	return order
-}
-
-func selectElements[T any](elements []T, indexes []int) []T {
-	return mapSlice(indexes, func(index int) T { return elements[index] })
 }
 
 // newRowCondition returns the condition that fields equal the last cells of one of rows, which are sorted and equal in their other cells.

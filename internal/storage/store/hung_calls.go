@@ -14,16 +14,8 @@ import (
 // detectHungCalls reports each copy with a hung read as damaged, until ctx ends. A copy whose writes hang can still be read, so it counts.
 // It notifies newHangs for each copy that was not damaged before.
 func (s *Store) detectHungCalls(ctx context.Context, newHangs wakeup.Signal) {
-	wasHung := false
-	s.stalls.DetectHangs(ctx, diskTimeoutSeconds, func() {
-		calls := s.stalls.ListHungCalls()
-		if len(calls) > 0 && !wasHung {
-			s.config.Logger.Error("disk is failing", "error", calls[0].Describe())
-		} else if len(calls) == 0 && wasHung {
-			s.config.Logger.Info("hung disk calls have returned")
-		}
-		wasHung = len(calls) > 0
-		for _, call := range calls {
+	s.stalls.DetectHangs(ctx, diskTimeoutSeconds, s.config.Logger, func() {
+		for _, call := range s.stalls.ListHungCalls() {
 			if extent, isRead := findReadExtent(call); isRead {
 				s.reportHungRead(extent, call, newHangs)
 			}
