@@ -68,6 +68,11 @@ func checkRankingBytes(t *testing.T, table rankedTable, config Config, keys stri
 	cluster, rawBytes := table.startCluster(t, config)
 	reply := cluster.checkQuery(t, formatTopSumsQuery(keys))
 	require.Len(t, reply.Rows, 10)
+	return checkReplyBytes(reply, rawBytes)
+}
+
+// checkReplyBytes returns an error if the query of reply has sent 1% of rawBytes or more.
+func checkReplyBytes(reply *Reply, rawBytes int) error {
 	if percent := 100 * float64(reply.Total.Bytes) / float64(rawBytes); percent >= 1 {
 		return fmt.Errorf("the query sent %d bytes (%.1f%%), %s", reply.Total.Bytes, percent, excessBytesSymptom)
 	}
@@ -116,4 +121,13 @@ func TestRankingsOfSumsWithNullsAndZerosSendUnderOnePercent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRankingWithManyTiedNullSumsSendsUnderOnePercent(t *testing.T) {
+	t.Parallel()
+	table := rankedTable{workerCount: 4, rowsPerWorker: 5000, urlCount: 30_000, nullShare: 0.2, hasNullSums: true}
+	cluster, rawBytes := table.startCluster(t, Config{})
+	const ranking = "SELECT url, sum(size) FROM t GROUP BY 1 ORDER BY 2 DESC, "
+	require.NoError(t, checkReplyBytes(cluster.checkQuery(t, ranking+"1 LIMIT 10"), rawBytes))
+	knownbug.ExpectFailure(t, excessBytesSymptom, checkReplyBytes(cluster.checkQuery(t, ranking+"count(*) DESC LIMIT 10"), rawBytes))
 }

@@ -104,11 +104,15 @@ func Find(ctx context.Context, cluster Cluster, query Query) ([]Result, error) {
 			result.IsComplete = !page.End.Valid || !query.KeepsTies && len(result.Keys) >= query.K
 		}
 		requests = slices.DeleteFunc(requests, func(request PageRequest) bool { return results[request.Group].IsComplete })
-		// With ties, common NULL sums are a large result, for which an exchange costs less than further pages.
+		// With ties, NULL sums beyond the largest page are a large result, for which an exchange costs less than further pages.
 		if query.KeepsTies && size > firstSize && countKeys(pages) > candidateCount/2 {
 			break
 		}
-		size = max(size, min(pageGrowth*taskSize*query.TaskCount, query.MaxKeyCount/max(len(requests), 1)))
+		nextSize := query.MaxKeyCount / max(len(requests), 1)
+		if !query.KeepsTies { // Only such a search can end before its last page, and so gains from short ones.
+			nextSize = min(nextSize, pageGrowth*taskSize*query.TaskCount)
+		}
+		size = max(size, nextSize)
 		taskSize = min(size, size/query.TaskCount+query.K+1)
 	}
 	return results, nil

@@ -38,3 +38,12 @@ func TestSearchWithTiesEndsAfterTwoPagesOfNullSums(t *testing.T) {
 		require.Equal(t, 2, cluster.pageCount)
 	}
 }
+
+func TestSearchWithTiesListsAllNullSumsThatFitIntoItsLargestPage(t *testing.T) {
+	cluster := &nullCluster{keyCount: 5000}
+	results, err := Find(t.Context(), cluster, Query{GroupCount: 1, K: 10, KeepsTies: true, TaskCount: 1, MaxKeyCount: 10_000})
+	require.NoError(t, err)
+	require.True(t, results[0].IsComplete)
+	require.Len(t, results[0].Keys, cluster.keyCount)
+	require.Equal(t, 2, cluster.pageCount)
+}
