@@ -50,7 +50,7 @@ Reserving every cell of a list of groups was wrong. It added 375 KiB to a query 
 
 ## After the fixes
 
-Of the last 560 statements, 5 failed. Three were the pair tables, and pass now. One was the text arguments below. One had 100 MiB beyond its reservations in the results of a derived column; that may be garbage of a growing buffer, and was not examined.
+Of the last 560 statements, 5 failed. Three were the pair tables, and pass now. One was the text arguments below. One had 100 MiB beyond its reservations in the results of a derived column; [that is garbage](#seed-5029).
 A further 30 statements on the earlier code, selected for arrays of long numerics and for conditions of joins, did not show those two bugs either.
 
 On 300 equal seeds, 11 statements that the earlier code had answered failed. Four were rankings per group, and are answered again. One timed out on the busy machine, and passed when repeated.
@@ -64,6 +64,13 @@ The workers' CPU time for six queries on 13 million records, in units of 10 ms, 
 | A mode per customer | 182, 171, 148 | 162, 140, 156 |
 | Three percentiles per customer | 100, 101, 100 | 106, 105, 102 |
 | A sum and `max(url)` per customer and hour | 62, 77, 66 | 84, 61, 66 |
+
+## Seed 5029
+
+This statement takes 44 maximums of `url || n` on texts of 60 KB. In 30 more runs on a busy machine it passed, with at most 67 MiB unreserved in 2,176 samples, against a tolerance of 97. The largest site of those samples was the buffer of a derived column's results.
+A build that logged that buffer showed it growing by a quarter at a time up to 37 MiB, which allocates 186 MiB in all. A sample counts the arrays that are allocated during its collection, so a slow collection can count several.
+At most two are reachable: the reserved one, and its successor until the reservation that follows the append. That is 37 MiB beyond the reservation for each thread, which is within the tolerance.
+Nothing was changed. Doubling would leave less garbage, but would reserve up to twice the results.
 
 ## Reservations that refused too much
 

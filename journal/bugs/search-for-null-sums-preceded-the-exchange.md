@@ -5,4 +5,4 @@
 - **Cause:** With ties the search must list every NULL sum. It ran all its pages, found them incomplete, and left the query to the exchange.
 - **Fix:** With ties it ends after any page but the first on which most candidates are confirmed. A few hundred NULL sums still fit two pages. A ranking of one key whose candidates are mostly refuted can still run 31 rounds before its shuffle.
 - **Test:** `TestSearchWithTiesEndsAfterTwoPagesOfNullSums`.
-- **Cost:** Two pages before the exchange. Thousands of tied NULL sums among far more keys use the exchange, as in 0.4.0.
+- **Cost:** Two pages before the exchange. The second has [since become longer](tied-null-sums-sent-every-key.md).
