@@ -6,3 +6,4 @@
   In a profile of three such rankings of 2 million records, 93% of the day files' time was in `readTier`: 61% in `scanTableTotals`, which adds unsorted cells in a hash table, and 21% in `setHashes`, mostly for texts of the dictionary.
 - **Fix:** None was tried. It needs a profile at full size, because the same scans serve the skewed data for which day files are faster.
 - **Test:** `TestRankingOfFlatURLsReadsNoMoreWithDayFiles` expects the failure: 1.3 against 0.4 MB for 25,600 records, without a filter. No test shows the bills. One under an `OR` took 7 times the CPU time but read fewer bytes, and CI asserts no times.
+- **Attempts:** There was no time to try a fix for the open case before release 0.5.0.

@@ -17,4 +17,4 @@
 - **Cost:** A scan evaluates those filters twice more, and the key of a removed record once more. Removed records with long keys tie, so more than a page of them is refused if no later page key divides them.
 - **Filters on a window result:** The scan cannot evaluate them, so the first 1,024 characters of a text key precede the whole key among the page keys (`TestRecordsThatAWindowResultFiltersAreDividedByAKeyPrefix`). An export of 152,000 records, 2,000 of them removed and with keys of 1 MB, failed before, and now has the rows of PostgreSQL 15 after 8 to 11 s. Records with equal keys cost one more division.
 - **Still open:** The whole key of such a removed record is computed if it is an array, or if over a page of records share its prefix. `TestPageKeyOfARecordThatAWindowResultFiltersIsShort` expects that failure.
-- **Attempts:** None is recorded for an array or a shared prefix.
+- **Attempts:** None is recorded for an array or a shared prefix. There was no time for one before release 0.5.0.

@@ -15,4 +15,4 @@
 - **Remains:** `unnest` in a subquery, after a window function, as the first sort key, or on a table with expired records, where the plan's check would refuse arrays that are answered now (`TestElementsOfAnOrderedUnnestAreExported`). An element as a later sort key, if over 100,000 rows have equal keys before it (`TestUnnestWithAnElementAsSecondSortKeyIsExported`); that error named `PARTITION BY`, and now names the element.
 - **Regression:** The first version planned the expansion for exports of any size. A model tester of exports found two small ones that then failed: 90,000 wide rows ordered by an element exceeded the memory of one page, and a failing constant in an unselected `CASE` branch was evaluated. The plan's expansion is now only a fallback (`TestUnnestExportWithinTheLimitsOfAQueryIsComputedByBind`). Such a constant still fails an export that needs the fallback.
 - **Cost:** A large export first runs one query that is refused, and runs its subqueries twice.
-- **Attempts:** None is recorded for the remaining forms of `LIMIT`, `DISTINCT ON` and `unnest`.
+- **Attempts:** None is recorded for the remaining forms of `LIMIT`, `DISTINCT ON` and `unnest`. There was no time for one before release 0.5.0.

@@ -6,3 +6,4 @@
 - **Fix:** None. Omitting [the shifted columns](extract-counted-twice-after-shifted-fields.md) leaves nothing. A load without times intersects every later file, so refusing for that would stop the log for good. Reproducing the rows needs the old parser.
 - **Test:** `TestExtractIsRefusedAlthoughAnEarlierReleaseHasStoredNoTime`, an expected failure.
 - **Cost:** None.
+- **Attempts:** There was no time to try a fix for the open case before release 0.5.0.

@@ -5,3 +5,4 @@
 - **Cause:** `Node.View` takes no context, and runs the read on its caller's goroutine.
 - **Fix:** None. [Abandoning the view](../hung-disks.md#the-coordinators-mutex) is unsafe, because views write their callers' variables and take leases.
 - **Test:** `TestStatementInAHungReadOfTheCatalogEndsAtItsTimeout` expects the failure.
+- **Attempts:** There was no time to try a fix for the open case before release 0.5.0.

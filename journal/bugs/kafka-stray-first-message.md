@@ -7,4 +7,4 @@
 - **Test:** `TestStrayFirstMessageDoesNotFixTheDialect`, `TestOnlyTheFirstRecordsOfAPartitionVoteOnItsDialect`.
 - **Cost:** A second parse of the first batches that have rejects.
 - **Open:** A stray message that is fetched before the majority exists is stored, but one in the same fetch is quarantined (`TestStrayFirstMessageHasOneOutcomeInAnyFetch`). Waiting for 32 records would stall a quiet partition. Deciding after each message would always store it, and would check the mapped fields against one message. `--format` avoids the vote.
-- **Attempts:** None is recorded for the open case.
+- **Attempts:** None is recorded for the open case. There was no time for one before release 0.5.0.

@@ -6,3 +6,4 @@
 - **Fix:** A first line that is terminated and fits into a record keeps the file `ndjson`, which splits such lines too. A follower infers from terminated lines only, so its format is stable. A shape that ends records both at objects and at lines was not built: it would move the record ends of files that 0.4.0 has loaded.
 - **Test:** `TestTruncatedLineAfterAFirstLineOfSeveralObjectsIsOneReject`, `TestFirstLineOfObjectsAboveTheRecordLimitIsInferredAsJSON`; open: `TestFirstLineOfSeveralObjectsKeepsItsFirstRecordWhenItIsTerminated`
 - **Cost:** A file that is loaded while that line is unterminated needs `--replace` once it is terminated. After a short first line, a line above 1 MiB needs `--format json`.
+- **Attempts:** There was no time to try a fix for the open case before release 0.5.0.

@@ -6,3 +6,4 @@
 - **Fix:** Open. A time for each batch was considered and not built: it needs a catalog command and a key for every batch with an expired record, until an acceptance. The error names `loads --accept-expired`, which ends the refusal.
 - **Test:** `TestRetractionOfABatchWithoutALoadClearsItsQuarantinedTime` expects the failure.
 - **Cost:** None.
+- **Attempts:** There was no time to try a fix for the open case before release 0.5.0.

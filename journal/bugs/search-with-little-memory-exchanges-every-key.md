@@ -21,3 +21,4 @@
 - **Test:** `TestHavingAndTiesOfOneKeyWithLittleMemorySendNoOtherKeys`; `TestHeavyGroupsMatchNaiveTwin` and `TestSearchesForAMinTotalEqualTheReference` compare the answers with naive ones.
   `TestHavingWithLittleMemorySendsBytesInProportionToTheRecords` expects the failure for two columns. Its earlier query, with one, now sends 7.8 KB instead of 1.2 MB. That is still 23 times the bytes of an eighth of the records, which need no sweep.
 - **Cost:** Two rounds before an exchange that the pilot predicts, and one sweep before one that it does not.
+- **Attempts:** There was no time to try a fix for the open case before release 0.5.0.
