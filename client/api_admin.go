@@ -114,6 +114,8 @@ type Status struct {
 	AwaitedWorkers []string `json:"awaited_workers,omitempty"`
 	// AbandonedMoves counts the moves that the last rebalance has given up, because they would cost a zone or overfill a disk.
 	AbandonedMoves int `json:"abandoned_moves,omitempty"`
+	// RebalanceLacksSpace means that the last rebalance has omitted moves for which the targets had no disk space.
+	RebalanceLacksSpace bool `json:"rebalance_lacks_space,omitempty"`
 	// Restoring is set from the start of a restore until one has succeeded.
 	Restoring bool `json:"restoring,omitempty"`
 	// CertificateExpiry is when the certificate of the answering coordinator or its authority expires. It is nil without TLS.

@@ -43,6 +43,9 @@ func newRebalanceCommand() *cobra.Command {
 			if status, err = waitForRebalance(command, cluster); err != nil {
 				return err
 			}
+			if status.RebalanceLacksSpace {
+				return errors.New("the disks stay uneven, because some workers have no space for their share; add space, and run 'shardstat rebalance' again")
+			}
 		}
 		if description := describeAbandonedMoves(status); description != "" {
 			return errors.New(description)

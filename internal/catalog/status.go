@@ -47,6 +47,8 @@ type Status struct {
 	AwaitedWorkers []string
 	// AbandonedMoveCount counts the moves that the last rebalance has given up.
 	AbandonedMoveCount int
+	// RebalanceLacksSpace means that the last rebalance has omitted moves for which the targets had no disk space.
+	RebalanceLacksSpace bool
 	// PendingCompactions sums the last heartbeats of the workers that are up.
 	PendingCompactions int
 }

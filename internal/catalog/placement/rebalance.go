@@ -20,6 +20,8 @@ type RebalanceExtent struct {
 	IsFixed bool
 	// Copyset is the result of Rebalancer.AssignCopysets, which leaves it empty if the extent cannot move.
 	Copyset Copyset
+	// LacksSpace is set with Copyset if a better one has no disk space for the extent.
+	LacksSpace bool
 }
 
 // RebalanceTable is the extents of one table.
@@ -132,7 +134,7 @@ func (r *Rebalancer) addLoad(extent *RebalanceExtent, replicaCount int, sign int
 
 // maybeMoveExtent gives extent the candidate with the lowest load plus copyCost for each new copy, and reports whether that is a change.
 func (r *Rebalancer) maybeMoveExtent(extent *RebalanceExtent, candidates []Copyset, replicaCount int, copyCost int64) (hasMoved bool) {
-	bestCost := int64(math.MaxInt64)
+	bestCost, bestCostWithoutSpace := int64(math.MaxInt64), int64(math.MaxInt64)
 	// getCost returns at least bestCost for a copyset that is no better, or lacks space. Ties go to the
 	// lowest changeCount: the fewest new copies, and then the same primary.
 	getCost := func(copyset Copyset) (total int64, changeCount int) {
@@ -141,13 +143,16 @@ func (r *Rebalancer) maybeMoveExtent(extent *RebalanceExtent, candidates []Copys
 		for _, id := range workers {
 			total += r.workers[id].storedBytes
 		}
+		hasSpace := true
 		for index := 0; index < len(workers) && total <= bestCost; index++ {
 			if !slices.Contains(extent.Holders, workers[index]) {
-				if r.workers[workers[index]].spareBytes <= int64(extent.StoredBytes) {
-					return math.MaxInt64, math.MaxInt
-				}
+				hasSpace = hasSpace && r.workers[workers[index]].spareBytes > int64(extent.StoredBytes)
 				total, changeCount = total+copyCost, changeCount+2
 			}
+		}
+		if !hasSpace {
+			bestCostWithoutSpace = min(bestCostWithoutSpace, total)
+			return math.MaxInt64, math.MaxInt
 		}
 		return total, changeCount
 	}
@@ -160,5 +165,6 @@ func (r *Rebalancer) maybeMoveExtent(extent *RebalanceExtent, candidates []Copys
 			extent.Copyset, bestCost, bestChangeCount, hasMoved = copyset, total, changeCount, true
 		}
 	}
+	extent.LacksSpace = bestCostWithoutSpace < bestCost
 	return hasMoved
 }

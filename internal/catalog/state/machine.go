@@ -94,6 +94,8 @@ type header struct {
 	RebalanceRequest catalog.Revision `cbor:"120,keyasint,omitempty"`
 	// AbandonedMoveCount counts the moves that were given up since the last RequestRebalance.
 	AbandonedMoveCount int `cbor:"122,keyasint,omitempty"`
+	// RebalanceLacksSpace is the MoveExtents.LacksSpace of the last RequestRebalance.
+	RebalanceLacksSpace bool `cbor:"123,keyasint,omitempty"`
 	// HasUpgradedTables is set by maybeUpgradeTables.
 	HasUpgradedTables bool `cbor:"90,keyasint,omitempty"`
 	// ConfirmedNames has, by table name, the first snapshot that catalog.ConfirmNames covers. The empty name stands for all others.

@@ -16,7 +16,7 @@ import (
 type RequestRebalance struct{}
 
 func (*RequestRebalance) apply(tx *transaction) (any, error) {
-	tx.RebalanceRequest, tx.AbandonedMoveCount = tx.Revision, 0
+	tx.RebalanceRequest, tx.AbandonedMoveCount, tx.RebalanceLacksSpace = tx.Revision, 0, false
 	clear(tx.blockedPlanCounts)
 	return nil, nil
 }
@@ -35,6 +35,8 @@ type MoveExtents struct {
 	FinishedRequest catalog.Revision `cbor:"2,keyasint,omitempty"`
 	// IsAbandonment means that Moves give up moves of the last rebalance. A newer RequestRebalance voids the command.
 	IsAbandonment bool `cbor:"3,keyasint,omitempty"`
+	// LacksSpace means that the plan of FinishedRequest omits moves for which the targets have no disk space.
+	LacksSpace bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (c *MoveExtents) apply(tx *transaction) (any, error) {
@@ -54,7 +56,7 @@ func (c *MoveExtents) apply(tx *transaction) (any, error) {
 		}
 	}
 	if c.FinishedRequest == tx.RebalanceRequest {
-		tx.RebalanceRequest = 0
+		tx.RebalanceRequest, tx.RebalanceLacksSpace = 0, tx.RebalanceLacksSpace || c.LacksSpace
 	}
 	return nil, nil
 }
@@ -154,8 +156,10 @@ func (m *Machine) describeForRebalance(e *extent, storedBytes int64) placement.R
 func (r *Rebalance) PlanCommands() (commands []*MoveExtents) {
 	r.rebalancer.AssignCopysets(r.tables)
 	var moves []ExtentMove
+	last := &MoveExtents{FinishedRequest: r.request}
 	for _, t := range r.tables {
 		for _, e := range t.Extents {
+			last.LacksSpace = last.LacksSpace || e.LacksSpace
 			// An extent that no copyset can take any more loses its own, which ends the move.
 			if (e.Copyset != nil || r.movingExtents[e.ID]) && !slices.Equal(e.Copyset, r.settledCopysets[e.ID]) {
 				moves = append(moves, ExtentMove{Extent: e.ID, Copyset: e.Copyset})
@@ -165,5 +169,5 @@ func (r *Rebalance) PlanCommands() (commands []*MoveExtents) {
 	for chunk := range slices.Chunk(moves, maxPlannedCount) {
 		commands = append(commands, &MoveExtents{Moves: chunk})
 	}
-	return append(commands, &MoveExtents{FinishedRequest: r.request})
+	return append(commands, last)
 }

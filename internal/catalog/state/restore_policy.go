@@ -99,6 +99,7 @@ var policiesByHeaderField = map[string]restorePolicy{
 	"HadNoLegacyIDOffset":   keepTarget,
 	"ColumnsSkippedAt":      keepTarget,
 	"RebalanceRequest":      keepTarget,
+	"RebalanceLacksSpace":   keepTarget,
 	"AbandonedMoveCount":    keepTarget,
 
 	"MinExtent":           dropBoth,

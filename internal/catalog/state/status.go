@@ -50,7 +50,7 @@ func (m *Machine) isDrained(w *worker) bool {
 // GetStatus returns the replicated part of the cluster's status at the catalog time now.
 func (m *Machine) GetStatus(now int64) *catalog.Status {
 	status := &catalog.Status{IsTimeConfirmed: m.HasConfirmedTime, Workers: m.ListWorkers(), IsRebalancing: m.IsRebalanceRequested()}
-	status.AbandonedMoveCount = m.AbandonedMoveCount
+	status.AbandonedMoveCount, status.RebalanceLacksSpace = m.AbandonedMoveCount, m.RebalanceLacksSpace
 	for _, t := range m.listTables() {
 		status.Shards = append(status.Shards, t.listShards(t.getCutoff(now))...)
 	}

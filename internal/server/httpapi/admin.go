@@ -57,7 +57,7 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 		UnavailableExtents: status.UnavailableCount, SameZoneExtents: status.SameZoneCount, RunningRepairs: status.RepairCount,
 		NoSpaceExtents: status.NoSpaceCount, MaxReplicas: status.MaxReplicaCount, Rebalancing: status.IsRebalancing,
 		MovingExtents: status.MovingCount, MovingRawBytes: status.MovingRawBytes, AwaitedWorkers: status.AwaitedWorkers,
-		AbandonedMoves:    status.AbandonedMoveCount,
+		AbandonedMoves: status.AbandonedMoveCount, RebalanceLacksSpace: status.RebalanceLacksSpace,
 		UnavailableRanges: convertAll(status.Unavailable, convertUnavailableRange),
 	}, nil
 }
