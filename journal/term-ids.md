@@ -38,7 +38,7 @@ With 3 coordinators and 3 workers on one loaded machine, and 600 successive batc
 ## What remains
 
 - **The last 5 s before a crash of the workers.** A worker's files are equal whether its last batches were committed or not, so only a second durable write, between the commit and the acknowledgement, can tell.
-  The prototype in the last row closed this case. It was not kept: it adds half to the latency of every small batch, and makes the reply for a committed batch wait for a disk that may hang, against a mistake that the guide forbids.
+  The prototype in the last row closed this case. It was not kept: it adds half to the latency of every small batch, and makes the reply for a committed batch wait for a disk that may hang, against a mistake that the guide forbids. With it, the tests of package `replication` did not end within 10 minutes.
   A write without an fsync would not survive a power loss, which is the likely cause of a crash of all workers.
 - **Commits that no reachable worker has seen.** Nothing outside the lost directories has a trace of them.
 - **A copy that keeps every address, or on which `recover` has run.** The first is equal to a rollback in place, and the second to the recovery of a lost quorum.

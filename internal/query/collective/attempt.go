@@ -64,7 +64,7 @@ type outcome struct {
 }
 
 func (g *gathering) startAttempt(ctx context.Context, child *childState, isHedge bool) {
-	g.startAttemptWithCalls(ctx, child, child.listCalls(len(child.attempts)), isHedge)
+	g.startAttemptWithCalls(ctx, child, child.listNextCalls(), isHedge)
 }
 
 func (g *gathering) startAttemptWithCalls(ctx context.Context, child *childState, calls []call, isHedge bool) {

@@ -61,7 +61,7 @@ func (g *gathering) replaceUnreachedChildren(ctx context.Context) {
 		pending := child.attempts[attemptCount-1].listPendingWorkers()
 		g.startGoroutine(ctx, func() {
 			if isControlResponsive() && g.isAnyUnreached(ctx, pending, g.startTime) {
-				g.postReplacement(ctx, child, attemptCount, func() []call { return child.listCalls(attemptCount) })
+				g.postReplacement(ctx, child, attemptCount, child.listNextCalls)
 			}
 		})
 	})

@@ -84,12 +84,17 @@ func (p *parent) newLeaf(whole task) child {
 		if offset := firstOffset + attempt; offset > 0 {
 			tasks = whole.reassign(offset)
 		}
-		calls := make([]call, len(tasks))
-		for index := range tasks {
-			calls[index] = call{tasks[index].worker, request{envelope: p.envelope, role: roleLeaf, list: newTaskList(tasks[index : index+1])}}
-		}
-		return calls
+		return listLeafCalls(p.envelope, tasks)
 	}}
+}
+
+// listLeafCalls returns one call for each of tasks.
+func listLeafCalls(round envelope, tasks []task) []call {
+	calls := make([]call, len(tasks))
+	for index := range tasks {
+		calls[index] = call{tasks[index].worker, request{envelope: round, role: roleLeaf, list: newTaskList(tasks[index : index+1])}}
+	}
+	return calls
 }
 
 // prefersAlternative reports whether the task's worker was avoided after the root assigned it.
