@@ -70,7 +70,10 @@ The workers' CPU time for six queries on 13 million records, in units of 10 ms, 
 This statement takes 44 maximums of `url || n` on texts of 60 KB. In 30 more runs on a busy machine it passed, with at most 67 MiB unreserved in 2,176 samples, against a tolerance of 97. The largest site of those samples was the buffer of a derived column's results.
 A build that logged that buffer showed it growing by a quarter at a time up to 37 MiB, which allocates 186 MiB in all. A sample counts the arrays that are allocated during its collection, so a slow collection can count several.
 At most two are reachable: the reserved one, and its successor until the reservation that follows the append. That is 37 MiB beyond the reservation for each thread, which is within the tolerance.
-With `GODEBUG=gcstoptheworld=1`, which allows no allocation during a collection, the maximum of 2,844 samples was 52 MiB. Nothing was changed. Doubling would leave less garbage, but would reserve up to twice the results.
+With `GODEBUG=gcstoptheworld=1`, which allows no allocation during a collection, the maximum of 2,844 samples was 52 MiB. The product was not changed. Doubling would leave less garbage, but would reserve up to twice the results.
+
+The default run later failed once at a load of 200, in the same buffer: 122 MiB reachable and 9 MiB reserved. So the sample had also missed the buffer's reservation, which it read only before and after the collection.
+The nodes now run with that setting, and the reservations are read throughout the collection. The tolerance and the seeds are the same. On release 0.4.0, both versions report the same one of seeds 1000 to 1069.
 
 ## Reservations that refused too much
 

@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -8,6 +9,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 )
@@ -57,18 +60,36 @@ type heapSample struct {
 
 func (s heapSample) countUnreservedBytes() int64 { return s.liveBytes - s.accountedBytes }
 
-// sampleHeap runs a collection on node. Its result has the larger of the reservations before and after it.
+// readHeapProfile runs a collection on node, and returns the most accounted bytes from before it until after it.
+// A task can begin and end within that time, so the two ends do not suffice.
+func readHeapProfile(ctx context.Context, node localcluster.Node) (profile string, accountedBytes int64, _ error) {
+	current, err := readMetrics(ctx, node)
+	if err != nil {
+		return "", 0, err
+	}
+	accountedBytes = current.countAccountedBytes()
+	var profileErr error
+	var hasProfile atomic.Bool
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		profile, profileErr = readPage(ctx, node, "/debug/pprof/heap?gc=1&debug=1")
+		hasProfile.Store(true)
+	})
+	for isLast := false; !isLast && err == nil; {
+		isLast = hasProfile.Load()
+		current, err = readMetrics(ctx, node)
+		accountedBytes = max(accountedBytes, current.countAccountedBytes())
+	}
+	reader.Wait()
+	return profile, accountedBytes, cmp.Or(profileErr, err)
+}
+
 func sampleHeap(ctx context.Context, node localcluster.Node) (heapSample, error) {
-	before, err := readMetrics(ctx, node)
+	profile, accountedBytes, err := readHeapProfile(ctx, node)
 	if err != nil {
 		return heapSample{}, err
 	}
-	profile, err := readPage(ctx, node, "/debug/pprof/heap?gc=1&debug=1")
-	if err != nil {
-		return heapSample{}, err
-	}
-	after, err := readMetrics(ctx, node)
-	sample := heapSample{accountedBytes: max(before.countAccountedBytes(), after.countAccountedBytes()), bytesBySite: map[string]int64{}}
+	sample := heapSample{accountedBytes: accountedBytes, bytesBySite: map[string]int64{}}
 	_, records, _ := strings.Cut(profile, "\n")
 	for record := range strings.SplitSeq(records, "\n\n") {
 		var objectCount, byteCount float64
@@ -81,7 +102,7 @@ func sampleHeap(ctx context.Context, node localcluster.Node) (heapSample, error)
 		sample.liveBytes += scaledBytes
 		sample.bytesBySite[formatSite(record, 3)] += scaledBytes
 	}
-	return sample, err
+	return sample, nil
 }
 
 var framePattern = regexp.MustCompile(`(?m)^(?:#\t\S+\t+)?` + regexp.QuoteMeta(modulePrefix) + `(?:\w+/)*(\S+?)(?:\+0x.*|\([^()]*\))$`)
