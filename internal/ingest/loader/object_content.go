@@ -178,13 +178,19 @@ func (o *objectLoad) findOriginal(ctx context.Context, view inputView, loads []c
 		return found.load, err
 	}
 	// A file's load has only a digest of its bytes, so the rows are compared in case the line terminators differ.
+	var extensionErr error
 	for _, load := range fileLoads {
 		scan := o.newScan(o.file, view, &o.head, scanRange{skipsBadRecords: true, endsAtBadContent: true})
-		if isContained, err := overlap.ContainsRows(ctx, o.config.Cluster, o.table.Table, load, scan); err != nil || isContained {
+		isSubset, isSuperset, err := overlap.CompareRows(ctx, o.config.Cluster, o.table.Table, load, scan)
+		if err != nil || isSubset {
 			return load, err
 		}
+		if isSuperset {
+			extensionErr = newRefusal("the object has the first row and every other row of load %s (%s), and further records. "+
+				"If it is a longer copy, retract that load; if it has other requests, pass --as-new", load.ID, load.Name)
+		}
 	}
-	return client.Load{}, nil
+	return client.Load{}, extensionErr
 }
 
 // listFirstRecordTags returns the tag of the files whose first record is the object's first row, even if their loads have rejected it.
@@ -196,15 +202,25 @@ func (o *objectLoad) listFirstRecordTags() []string {
 }
 
 // listFirstRowTags returns the tags of the files that begin with the first row of h, with LF or CRLF and with or without a byte-order mark.
+// The load of such a file may have rejected that row, and then has the tag of the next record.
 func (h *head) listFirstRowTags() []string {
 	tags := []string{h.firstRow.formatTag(firstRowTagPrefix)}
 	if h.firstRowText == nil {
 		return tags
 	}
 	text := strings.ReplaceAll(strings.TrimPrefix(string(h.firstRowText), byteOrderMark), "\r\n", "\n")
-	for _, lines := range []string{text, strings.ReplaceAll(text, "\n", "\r\n")} {
-		for _, prefix := range []string{"", byteOrderMark} {
-			tags = append(tags, newTextPrefix([]byte(prefix+lines)).formatTag(firstRowTagPrefix))
+	if h.parser.EndsLinesWithCR() {
+		text = strings.ReplaceAll(text, "\r", "\n")
+	}
+	texts := []string{text}
+	if h.nextRecord != nil {
+		texts = append(texts, text+"\n"+string(h.nextRecord))
+	}
+	for _, text := range texts {
+		for _, lines := range []string{text, strings.ReplaceAll(text, "\n", "\r\n")} {
+			for _, prefix := range []string{"", byteOrderMark} {
+				tags = append(tags, newTextPrefix([]byte(prefix+lines)).formatTag(firstRowTagPrefix))
+			}
 		}
 	}
 	slices.Sort(tags)

@@ -50,6 +50,9 @@ func (f *fileLoad) compareReplacedLoad(ctx context.Context, view inputView) erro
 	if load.Digest == "" {
 		return fmt.Errorf("table %q has no load %q to replace", f.config.Table, f.replacedID)
 	}
+	if err := f.checkNoUnfinishedReplacement(ctx, load); err != nil {
+		return err
+	}
 	if f.replaced = (replacedLoad{id: load.ID, offset: load.Offset, inheritedTags: load.Tags}); load.Log != "" && !isPipeLoad(load) {
 		f.replaced.inheritedTags = append(f.replaced.inheritedTags, f.formatAliasTag(load.Log))
 	}
@@ -60,6 +63,19 @@ func (f *fileLoad) compareReplacedLoad(ctx context.Context, view inputView) erro
 		f.replaced.offset = 0
 	}
 	return nil
+}
+
+// checkNoUnfinishedReplacement refuses to replace a hidden load, because the swap would leave its original visible beside the file.
+func (f *fileLoad) checkNoUnfinishedReplacement(ctx context.Context, load client.Load) error {
+	if load.Replaces == "" {
+		return nil
+	}
+	original, err := f.findLoad(ctx, f.config.Table, load.Replaces)
+	if err != nil || original.Digest == "" {
+		return err
+	}
+	return newRefusal("load %s is an unfinished replacement of load %s, which queries still read. If the file corrects that load, "+
+		"pass --replace-load %[2]s; otherwise run retract --load %[1]s first", load.ID, original.ID)
 }
 
 // extendsLoad reports whether view is known to begin with the content of load.

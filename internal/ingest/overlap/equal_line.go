@@ -175,12 +175,18 @@ func countCommonRows(ctx context.Context, stored *storedReader, selected selecti
 
 // ContainsRows reports whether load has every row of scan, as often as scan has it, on the columns that both fill. table is as in Input.
 func ContainsRows(ctx context.Context, cluster Cluster, table *schema.Table, load client.Load, scan Scan) (bool, error) {
+	isSubset, _, err := CompareRows(ctx, cluster, table, load, scan)
+	return isSubset, err
+}
+
+// CompareRows is ContainsRows, and also reports whether scan has every row of load.
+func CompareRows(ctx context.Context, cluster Cluster, table *schema.Table, load client.Load, scan Scan) (isSubset, isSuperset bool, _ error) {
 	file, err := summarizeFile(ctx, table, scan)
 	if err != nil || file.recordCount == 0 {
-		return err == nil, err
+		return err == nil, false, err
 	}
 	commonCount, err := countRowsInLoad(ctx, &storedReader{cluster: cluster, table: table}, load, file, scan)
-	return commonCount == file.recordCount, err
+	return commonCount == file.recordCount, commonCount > 0 && commonCount == load.Records, err
 }
 
 // MayBeVersionOf reports whether scan and load have a common row, or the times of either contain those of the other.
