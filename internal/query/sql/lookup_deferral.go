@@ -13,12 +13,18 @@ import (
 func (m *matcher) listJoinedColumns(isNullable bool) []*expression.Node {
 	nodes := m.source.listNodes()
 	m.source.columns = slices.Clone(m.source.columns)
+	var deferredIndexes []int
 	for index, node := range nodes {
 		if !isDeferrable(node) || m.readColumns == nil && !choice.Force(choice.DeferLookupColumn) {
 			nodes[index] = m.newColumnSlot(index)
-			continue
+		} else {
+			m.source.columns[index].node = expression.NewNull(node.Type)
+			deferredIndexes = append(deferredIndexes, index)
 		}
-		m.source.columns[index].node = expression.NewNull(node.Type)
+	}
+	// An operand can equal a deferred column, so no slot is chosen before all of those are NULL.
+	for _, index := range deferredIndexes {
+		node := nodes[index]
 		nodes[index] = replaceCells(node, m.ensureColumnSlot)
 		if isNullable { // The stored TRUE is NULL in a joined row without a match.
 			isMatched := m.ensureColumnSlot(expression.NewBoolean(true))

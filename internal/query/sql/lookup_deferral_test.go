@@ -50,3 +50,19 @@ func TestJoinFailsIfASelectedRowReadsAFailingLookupColumn(t *testing.T) {
 		require.ErrorContains(t, err, "division by zero", join)
 	}
 }
+
+func TestDeferredColumnReadsAnOperandThatIsAlsoAColumn(t *testing.T) {
+	environment := newCatalogEnvironment(purgedCatalog{recordCount: 100, isComplete: true})
+	const total, quotient = "sum(size::integer) AS total", "sum(size::integer) / sum((size - 50)::integer) AS price"
+	for _, columns := range []string{total + ", " + quotient, quotient + ", " + total} {
+		formatQuery := func(filter string) string {
+			return "SELECT count(price), min(price), max(total) FROM t JOIN (SELECT size AS id, " + columns + " FROM objects " + filter + " GROUP BY 1) prices " +
+				"ON size = id WHERE size <> 50"
+		}
+		expected, err := runText(formatQuery("WHERE size <> 50"), environment)
+		require.NoError(t, err)
+		actual, err := runText(formatQuery(""), environment)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, columns)
+	}
+}
