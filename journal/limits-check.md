@@ -73,7 +73,8 @@ At most two are reachable: the reserved one, and its successor until the reserva
 With `GODEBUG=gcstoptheworld=1`, which allows no allocation during a collection, the maximum of 2,844 samples was 52 MiB. The product was not changed. Doubling would leave less garbage, but would reserve up to twice the results.
 
 The default run later failed once at a load of 200, in the same buffer: 122 MiB reachable and 9 MiB reserved. So the sample had also missed the buffer's reservation, which it read only before and after the collection.
-The nodes now run with that setting, and the reservations are read throughout the collection. The tolerance and the seeds are the same. On release 0.4.0, both versions report the same one of seeds 1000 to 1069.
+The reservations are now read throughout the collection; the tolerance and the seeds are the same. On release 0.4.0, the earlier version reported seven of seeds 1000 to 1149, and this one reports six of those when each runs alone. Neither version reports the seventh alone, which had the allocation site of the statement before it.
+Running the nodes with `gcstoptheworld=1` was tried and undone: a node of 0.4.0 that exceeded its budget no longer answered, so the check timed out instead of naming the allocation.
 
 ## Reservations that refused too much
 

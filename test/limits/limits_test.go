@@ -39,7 +39,7 @@ var (
 const (
 	budgetBytes = 256 << 20
 	// maxUnreservedBytes is what the budget leaves for everything but the reservations and the page cache.
-	// A sample includes both arrays of a growing buffer.
+	// A sample includes the garbage that arises during its collection, and both arrays of a growing buffer.
 	maxUnreservedBytes = budgetBytes * 38 / 100
 	// A node above maxResidentBytes is killed, as a cgroup limit would have done earlier.
 	maxResidentBytes = 3 * budgetBytes
@@ -48,14 +48,9 @@ const (
 
 func TestStatementsAtTheLimitsStayWithinTheirReservationsAndEnd(t *testing.T) {
 	shorttest.Skip(t)
-	binary := *binaryPath
-	if binary == "" {
-		binary = clustertest.BuildBinary(t)
-	}
-	t.Setenv("GODEBUG", "gcstoptheworld=1") // A concurrent collection counts all that a node allocates meanwhile as reachable.
 	arguments := []string{"--pprof"}
 	cluster := clustertest.Start(t, localcluster.Config{
-		Binary: binary, CoordinatorCount: 1, WorkerCount: 2, WorkerThreads: 2, WorkerMemory: budgetBytes, CoordinatorMemory: budgetBytes,
+		Binary: *binaryPath, CoordinatorCount: 1, WorkerCount: 2, WorkerThreads: 2, WorkerMemory: budgetBytes, CoordinatorMemory: budgetBytes,
 		WorkerArguments: arguments, CoordinatorArguments: arguments,
 	})
 	api := clustertest.NewClient(t, client.Config{}, cluster.ListCoordinators()...)
