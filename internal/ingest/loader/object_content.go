@@ -201,7 +201,7 @@ func (o *objectLoad) listFirstRecordTags() []string {
 	return []string{o.formatContentTag()}
 }
 
-// listFirstRowTags returns the tags of the files that begin with the first row of h, with LF or CRLF and with or without a byte-order mark.
+// listFirstRowTags returns the tags of the files that begin with the first row of h, with LF, CRLF or CR and with or without a byte-order mark.
 // The load of such a file may have rejected that row, and then has the tag of the next record.
 func (h *head) listFirstRowTags() []string {
 	tags := []string{h.firstRow.formatTag(firstRowTagPrefix)}
@@ -217,7 +217,7 @@ func (h *head) listFirstRowTags() []string {
 		texts = append(texts, text+"\n"+string(h.nextRecord))
 	}
 	for _, text := range texts {
-		for _, lines := range []string{text, strings.ReplaceAll(text, "\n", "\r\n")} {
+		for _, lines := range []string{text, strings.ReplaceAll(text, "\n", "\r\n"), strings.ReplaceAll(text, "\n", "\r")} {
 			for _, prefix := range []string{"", byteOrderMark} {
 				tags = append(tags, newTextPrefix([]byte(prefix+lines)).formatTag(firstRowTagPrefix))
 			}

@@ -67,3 +67,12 @@ func TestObjectIsRefusedIfItsFileWasLoadedWithoutItsFirstTwoRows(t *testing.T) {
 	pipe.runLine("accept")
 	knownbug.ExpectFailure(t, "6 records are stored", pipe.checkRows(2))
 }
+
+func TestObjectIsRefusedIfItsFileEndsItsLinesWithCR(t *testing.T) {
+	t.Parallel()
+	pipe := &releasingPipe{scriptRunner: &scriptRunner{fixture: newFixture(t, startCluster(t))}}
+	const text = billHeader + "a,0\na,1\n"
+	pipe.overwriteText(pipe.getPath("a.csv"), strings.ReplaceAll(text, "\n", "\r"))
+	pipe.runLines(createBillTable, "load a.csv")
+	require.ErrorIs(t, pipe.loadObjectText(Config{}, text), ErrCopiedObject)
+}
