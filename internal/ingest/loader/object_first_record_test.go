@@ -71,8 +71,8 @@ func TestObjectIsRefusedIfItsFileWasLoadedWithoutItsFirstTwoRows(t *testing.T) {
 func TestObjectIsRefusedIfItsFileEndsItsLinesWithCR(t *testing.T) {
 	t.Parallel()
 	pipe := &releasingPipe{scriptRunner: &scriptRunner{fixture: newFixture(t, startCluster(t))}}
-	const text = billHeader + "a,0\na,1\n"
+	const text = billHeader + "a,invalid\na,0\na,1\n" // After a bad record, only the tag of the first row finds the file.
 	pipe.overwriteText(pipe.getPath("a.csv"), strings.ReplaceAll(text, "\n", "\r"))
-	pipe.runLines(createBillTable, "load a.csv")
-	require.ErrorIs(t, pipe.loadObjectText(Config{}, text), ErrCopiedObject)
+	pipe.runLines(createBillTable, "load --quarantine a.csv")
+	require.ErrorIs(t, pipe.loadObjectText(Config{Options: quarantiningConfig.Options}, text), ErrCopiedObject)
 }
