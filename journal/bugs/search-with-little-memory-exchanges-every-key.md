@@ -19,6 +19,6 @@
   Slices of hashes within the search for all groups were not built: each slice would hash all keys of a part again, which is quadratic.
 - **Open:** Several ranked columns, time buckets, groups after the 16 largest, and a ranking whose search for NULL sums has given up.
 - **Test:** `TestHavingAndTiesOfOneKeyWithLittleMemorySendNoOtherKeys`; `TestHeavyGroupsMatchNaiveTwin` and `TestSearchesForAMinTotalEqualTheReference` compare the answers with naive ones.
-  `TestHavingWithLittleMemorySendsBytesInProportionToTheRecords` expects the failure for two columns. Its earlier query, with one, now sends 7.8 KB instead of 1.2 MB. That is still 23 times the bytes of an eighth of the records, which need no sweep.
+  `TestHavingWithLittleMemorySendsBytesInProportionToTheRecords` expects the failure for two columns. Its earlier query, with one, now sends 7.8 KB instead of 1.2 MB. That is still 23 times the bytes of an eighth of the records, which need no sweep. A second model found the new test's first limit 79 times too high; it is now twice the bytes of each query.
 - **Cost:** Two rounds before an exchange that the pilot predicts, and one sweep before one that it does not.
 - **Attempts:** There was no time to try a fix for the open case before release 0.5.0.

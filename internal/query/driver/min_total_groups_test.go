@@ -86,14 +86,14 @@ func TestHavingAndTiesOfOneKeyWithLittleMemorySendNoOtherKeys(t *testing.T) {
 	const batchCount = 256
 	table := &costTable{generator: logGenerator{keyCount: 1e7, isUniform: true}, batchCount: batchCount, directory: t.TempDir()}
 	table.writeFiles(t, 1)
-	for _, text := range []string{
-		"SELECT url, count(*) FROM t GROUP BY 1 HAVING count(*) > 3",
-		"SELECT * FROM (SELECT url, rank() OVER (ORDER BY count(*) DESC) AS r FROM t GROUP BY 1) s WHERE r <= 10",
+	// Each limit is twice the bytes of the sweep. The keyed exchange sends over 1 MB.
+	for text, maxBytes := range map[string]float64{
+		"SELECT url, count(*) FROM t GROUP BY 1 HAVING count(*) > 3":                                              16_000,
+		"SELECT * FROM (SELECT url, rank() OVER (ORDER BY count(*) DESC) AS r FROM t GROUP BY 1) s WHERE r <= 10": 250_000,
 	} {
 		cost := costVariant{table: table}.measureCost(t, text, 32<<20)
 		require.NoError(t, cost.err)
 		require.False(t, hasRound(cost.reply, "keyed estimate"), "%s: %s", text, cost.describeRounds())
-		const maxBytesPerRecord = 6 // The keyed exchange sends over 11.
-		require.Less(t, cost.sentBytes, float64(maxBytesPerRecord*batchCount*costExtentCount*costBatchRows), cost.describeRounds())
+		require.Less(t, cost.sentBytes, maxBytes, cost.describeRounds())
 	}
 }
