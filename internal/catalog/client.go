@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -14,7 +15,7 @@ import (
 // Every call retries until its context ends, and then fails with errcode.CatalogUnavailable.
 type Client struct {
 	// OnUnreachable, if set before Register, is called whenever the leader defers the registration: it
-	// fails to call the worker back, or the process that has replaced this worker is up.
+	// fails to call the worker back, the process that has replaced this worker is up, or another worker has seen commits that it lacks.
 	OnUnreachable func(error)
 	// OnGeneration, if set before Register, is called before the worker uses a registration with a recovered catalog.
 	OnGeneration func(leader.Generation)
@@ -23,6 +24,8 @@ type Client struct {
 
 	leader  *leader.Client
 	tracker coordinatorTracker
+	// joinDigest is the logposition.ComputeAddressDigest of the coordinators of NewClient.
+	joinDigest uint64
 
 	mu sync.Mutex
 	// Every element of tables was current at a schema revision >= schemaRevision.
@@ -33,8 +36,9 @@ type Client struct {
 // NewClient returns a client of the catalog that coordinators, at least one, belong to.
 func NewClient(transport rpc.Transport, coordinators []rpc.Peer) *Client {
 	client := &Client{leader: leader.NewClient(transport, coordinators), tables: map[string]*Table{}}
-	client.leader.OnPosition = client.tracker.contact.observePosition
-	client.leader.GetPosition = client.tracker.contact.getPosition
+	client.joinDigest = logposition.ComputeAddressDigest(coordinators)
+	client.leader.OnObservation = client.tracker.contact.recordObservation
+	client.leader.GetObservation = client.GetObservation
 	return client
 }
 

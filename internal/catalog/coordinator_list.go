@@ -27,8 +27,14 @@ func (l *CoordinatorList) HasReplaced(other *CoordinatorList) bool {
 	return l.ClusterID == other.ClusterID && l.Epoch > other.Epoch && slices.ContainsFunc(other.Peers, isFormer)
 }
 
-// GetCoordinatorsProcedure returns the list that a worker follows. It fails until the worker has registered.
-var GetCoordinatorsProcedure = rpc.Procedure[struct{}, CoordinatorList]{Method: 28}
+// FollowedCoordinators is the list that a worker follows, and the last entry that it has seen.
+type FollowedCoordinators struct {
+	List     CoordinatorList      `cbor:"1,keyasint"`
+	Position logposition.Position `cbor:"2,keyasint,omitzero"`
+}
+
+// GetCoordinatorsProcedure fails until the worker has registered.
+var GetCoordinatorsProcedure = rpc.Procedure[struct{}, FollowedCoordinators]{Method: 28}
 
 // CoordinatorAnnouncement is a CoordinatorList that the worker has not asked for.
 type CoordinatorAnnouncement struct {
@@ -65,7 +71,7 @@ type coordinatorTracker struct {
 	// processID is 0 until the worker has registered.
 	processID RequestID
 	contact   leaderContact
-	// list is the reply of GetCoordinatorsProcedure, or nil.
+	// list is that of GetCoordinatorsProcedure, or nil.
 	list atomic.Pointer[CoordinatorList]
 }
 
@@ -80,9 +86,9 @@ func (c *Client) ServeCoordinatorLists(mux *rpc.Mux) {
 	})
 }
 
-func (c *Client) getCoordinators(context.Context, *struct{}) (*CoordinatorList, error) {
+func (c *Client) getCoordinators(context.Context, *struct{}) (*FollowedCoordinators, error) {
 	if list := c.tracker.list.Load(); list != nil {
-		return list, nil
+		return &FollowedCoordinators{List: *list, Position: c.GetObservation().Position}, nil
 	}
 	return nil, errcode.New(errcode.CatalogUnavailable, "the worker has not registered")
 }

@@ -17,30 +17,35 @@ const missingEntriesMessage = "the worker's coordinators have committed entries 
 // leaderContact is what replies have shown of the worker's own coordinators. It tells their successors from a copy of them.
 type leaderContact struct {
 	mu sync.Mutex
-	// leaderID is that of the last heartbeat's reply, and position the highest since the last registration.
-	leaderID RequestID
-	position logposition.Position
+	// leaderID is that of the last heartbeat's reply, and observation has the highest position since the last registration.
+	leaderID    RequestID
+	observation logposition.Observation
 	// pendingSince is the start of the first heartbeat after the last reply, or zero.
 	pendingSince time.Time
 	// stored is the observation of the previous process, until this one has registered.
 	stored *logposition.Observation
 }
 
-// SetStoredObservation passes the last result of GetObservation in the previous process. Call it before Register.
-func (c *Client) SetStoredObservation(observation logposition.Observation) {
+// SetStoredObservation passes the last results of GetObservation and GetJoinDigest in the previous process. Call it before Register.
+func (c *Client) SetStoredObservation(observation logposition.Observation, joinDigest uint64) {
+	if observation.AddressDigest == logposition.ListenAddressDigest && joinDigest != c.joinDigest {
+		observation.AddressDigest = joinDigest // Only the worker's --join shows that such a coordinator has moved.
+	}
 	contact := &c.tracker.contact
 	contact.mu.Lock()
 	defer contact.mu.Unlock()
 	contact.stored = &observation
 }
 
-// GetObservation returns the highest position that the worker has seen since its last registration.
-func (c *Client) GetObservation() logposition.Observation { return c.leader.GetObservation() }
+// GetJoinDigest returns a hash of the addresses with which the client has started.
+func (c *Client) GetJoinDigest() uint64 { return c.joinDigest }
 
-func (c *leaderContact) getPosition() logposition.Position {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.position
+// GetObservation returns the highest position that the worker has seen since its last registration.
+func (c *Client) GetObservation() logposition.Observation {
+	contact := &c.tracker.contact
+	contact.mu.Lock()
+	defer contact.mu.Unlock()
+	return contact.observation
 }
 
 func (c *leaderContact) getStoredObservation() *logposition.Observation {
@@ -53,7 +58,7 @@ func (c *leaderContact) getStoredObservation() *logposition.Observation {
 func (c *leaderContact) clearHistory() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.position, c.pendingSince, c.stored = logposition.Position{}, time.Time{}, nil
+	c.observation, c.pendingSince, c.stored = logposition.Observation{}, time.Time{}, nil
 }
 
 func (c *leaderContact) observeHeartbeat() {
@@ -65,17 +70,18 @@ func (c *leaderContact) observeHeartbeat() {
 }
 
 func (c *leaderContact) observeReply(reply *HeartbeatReply) {
-	c.observePosition(reply.Position)
+	c.recordObservation(reply.Observation)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.leaderID, c.pendingSince = reply.LeaderID, time.Time{}
 }
 
-func (c *leaderContact) observePosition(position logposition.Position) {
+// recordObservation also takes an equal position, because the addresses can change without a commit.
+func (c *leaderContact) recordObservation(observation logposition.Observation) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if position.Compare(c.position) > 0 {
-		c.position = position
+	if observation.Position.Compare(c.observation.Position) >= 0 {
+		c.observation = observation
 	}
 }
 
@@ -91,7 +97,7 @@ func (c *leaderContact) checkSuccessor(announcement *CoordinatorAnnouncement, pe
 		return errcode.New(errcode.Conflict, "the worker has another leader, among the coordinators %v", peers)
 	case announcement.IsOutdated:
 		return errcode.New(errcode.SequenceGap, missingEntriesMessage)
-	case announcement.VerifiedPosition != c.position:
+	case announcement.VerifiedPosition != c.observation.Position:
 		return errcode.New(errcode.Conflict, "the sender has not verified the worker's position")
 	}
 	return nil
@@ -108,7 +114,7 @@ func (c *leaderContact) getRequiredPosition(leaderID RequestID) logposition.Posi
 	case leaderID == c.leaderID:
 		return logposition.Position{}
 	}
-	return c.position
+	return c.observation.Position
 }
 
 // CheckLeaderContact fails with errcode.CatalogUnavailable while the worker's heartbeats have been unanswered for leaderLossTimeout.

@@ -105,9 +105,9 @@ type HeartbeatReply struct {
 	Successor *rpc.Peer `cbor:"4,keyasint,omitempty"`
 	// HasChanges means that HeartbeatRequest.LastChange is not the last change according to this leader.
 	HasChanges bool `cbor:"5,keyasint,omitempty"`
-	// LeaderID identifies the leader's process, and Position is the last command that it has applied.
-	LeaderID RequestID            `cbor:"6,keyasint,omitempty"`
-	Position logposition.Position `cbor:"7,keyasint,omitzero"`
+	// LeaderID identifies the leader's process, and Observation has the last command that it has applied.
+	LeaderID    RequestID               `cbor:"6,keyasint,omitempty"`
+	Observation logposition.Observation `cbor:"7,keyasint,omitzero"`
 }
 
 // CopyState is what the catalog expects of one worker's copy of an extent.

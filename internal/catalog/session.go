@@ -187,7 +187,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) (time.Duration, error) {
 	request := &HeartbeatRequest{Incarnation: *s.incarnation.Load(), Health: s.storage.GetHealth(), Generation: s.client.leader.GetGeneration().Number}
 	request.IsUnverified = Revision(s.reconciler.verifiedRevision.Load()) < request.Incarnation.Revision
 	request.LastChange = s.reconciler.getLastChange()
-	request.Position = s.client.tracker.contact.getPosition()
+	request.Position = s.client.GetObservation().Position
 	s.client.tracker.contact.observeHeartbeat()
 	reply, err := HeartbeatProcedure.Call(ctx, s.client.leader, request)
 	if err != nil {

@@ -20,18 +20,6 @@ func (c *Client) SetAddressEpoch(epoch uint64, peers, former []rpc.Peer) {
 		}
 	}
 	c.addressEpoch, c.currentPeers = epoch, peers
-	c.addressDigest = logposition.ComputeAddressDigest(peers)
-}
-
-// GetObservation returns the result of GetPosition as an entry of the last peers of SetAddressEpoch.
-func (c *Client) GetObservation() logposition.Observation {
-	if c.GetPosition == nil {
-		return logposition.Observation{}
-	}
-	position := c.GetPosition()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return logposition.Observation{Position: position, AddressDigest: c.addressDigest}
 }
 
 // GetAddressEpoch returns the last epoch and peers of SetAddressEpoch.
@@ -55,7 +43,10 @@ func (c *Client) ListDroppedCoordinators() (dropped []rpc.Peer) {
 
 // describeCaller returns the header of a request to peer. A coordinator at a current address needs no epoch: its directory may be rolled back.
 func (c *Client) describeCaller(peer rpc.Peer) Caller {
-	observation := c.GetObservation()
+	var observation logposition.Observation
+	if c.GetObservation != nil {
+		observation = c.GetObservation()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if hasAddress(c.currentPeers, peer) {

@@ -31,10 +31,10 @@ const (
 // A slow attempt is not canceled when another coordinator is asked. A paused leader is
 // thus replaced within hedgeDelay of an election, and a busy one gets no duplicate calls.
 type Client struct {
-	// OnPosition, if set before the first call, gets the position of each reply of Procedure.HandleWithPosition before the call returns.
-	OnPosition func(logposition.Position)
-	// GetPosition, if set before the first call, returns the position of GetObservation.
-	GetPosition func() logposition.Position
+	// OnObservation, if set before the first call, gets the observation of each reply of Procedure.HandleWithPosition before the call returns.
+	OnObservation func(logposition.Observation)
+	// GetObservation, if set before the first call, returns Caller.Observation.
+	GetObservation func() logposition.Observation
 
 	transport rpc.Transport
 
@@ -46,8 +46,6 @@ type Client struct {
 	generation   Generation
 	addressEpoch uint64
 	currentPeers []rpc.Peer
-	// addressDigest is that of currentPeers.
-	addressDigest uint64
 }
 
 // NewClient returns a Client that starts from coordinators, which must not be empty.

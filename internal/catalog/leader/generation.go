@@ -43,9 +43,7 @@ func encodeRequest(caller Caller, request []byte) []byte {
 	if writer.PutUint(caller.Number); caller.Number != 0 || caller.MinAddressEpoch != 0 {
 		writer.PutUint(caller.ClusterID)
 	}
-	if putPosition(writer, caller.Observation.Position); caller.Observation.Position.TermID != 0 {
-		writer.PutUint(caller.Observation.AddressDigest)
-	}
+	putObservation(writer, caller.Observation)
 	writer.PutBytes(request)
 	return writer.Buffer
 }
@@ -56,9 +54,7 @@ func decodeRequest(encoded []byte) (caller Caller, request []byte, err error) {
 	if caller.Number = reader.ReadUint(); caller.Number != 0 || caller.MinAddressEpoch != 0 {
 		caller.ClusterID = reader.ReadUint()
 	}
-	if caller.Observation.Position = readPosition(reader); caller.Observation.Position.TermID != 0 {
-		caller.Observation.AddressDigest = reader.ReadUint()
-	}
+	caller.Observation = readObservation(reader)
 	request = reader.ReadBytes()
 	return caller, request, reader.Finish()
 }

@@ -14,7 +14,7 @@ import (
 const (
 	envelopeReply    = iota // The procedure's reply.
 	envelopeRedirect        // The leader's rpc.Peer, which is zero if no leader is known.
-	envelopePosition        // The leader's logposition.Position, and then the procedure's reply.
+	envelopePosition        // The leader's logposition.Observation, and then the procedure's reply.
 )
 
 // Procedure is a method that only the leader serves. Its handler must be idempotent.
@@ -49,10 +49,10 @@ func (p Procedure[Request, Reply]) Handle(mux *rpc.Mux, locate Locator, serve fu
 	p.HandleWithPosition(mux, locate, nil, serve)
 }
 
-// HandleWithPosition is Handle for a procedure whose reply acknowledges a commit. Unless getPosition is nil,
-// its result after serve is sent to Client.OnPosition. It must return the last applied entry, or zero if that is unknown.
+// HandleWithPosition is Handle for a procedure whose reply acknowledges a commit. Unless getObservation is nil,
+// its result after serve is sent to Client.OnObservation. It must return the last applied entry, or zero if that is unknown.
 func (p Procedure[Request, Reply]) HandleWithPosition(
-	mux *rpc.Mux, locate Locator, getPosition func() logposition.Position, serve func(context.Context, *Request) (*Reply, error),
+	mux *rpc.Mux, locate Locator, getObservation func() logposition.Observation, serve func(context.Context, *Request) (*Reply, error),
 ) {
 	handle := rpc.Procedure[Request, Reply](p).NewHandler(serve)
 	mux.Handle(p.Method, func(ctx context.Context, encoded []byte) ([]byte, error) {
@@ -67,49 +67,52 @@ func (p Procedure[Request, Reply]) HandleWithPosition(
 		if err != nil {
 			return nil, err
 		}
-		if getPosition == nil {
+		if getObservation == nil {
 			return append([]byte{envelopeReply}, reply...), nil
 		}
-		return encodePositionEnvelope(getPosition(), reply)
+		return encodePositionEnvelope(getObservation(), reply)
 	})
 }
 
-func encodePositionEnvelope(position logposition.Position, reply []byte) ([]byte, error) {
-	if position == (logposition.Position{}) {
+func encodePositionEnvelope(observation logposition.Observation, reply []byte) ([]byte, error) {
+	if observation.Position == (logposition.Position{}) {
 		return nil, errcode.New(errcode.CatalogUnavailable, "the coordinator has closed its log before the reply")
 	}
 	writer := &wire.Writer{Buffer: []byte{envelopePosition}}
-	putPosition(writer, position)
+	putObservation(writer, observation)
 	writer.PutBytes(reply)
 	return writer.Buffer, nil
 }
 
-// putPosition writes one byte for the zero position.
-func putPosition(writer *wire.Writer, position logposition.Position) {
+// putObservation writes one byte for the zero position.
+func putObservation(writer *wire.Writer, observation logposition.Observation) {
+	position := observation.Position
 	if writer.PutUint(position.TermID); position.TermID != 0 {
 		writer.PutUint(position.Generation)
 		writer.PutUint(position.Term)
 		writer.PutUint(position.Index)
+		writer.PutUint(observation.AddressDigest)
 	}
 }
 
-func readPosition(reader *wire.Reader) logposition.Position {
+func readObservation(reader *wire.Reader) logposition.Observation {
 	termID := reader.ReadUint()
 	if termID == 0 {
-		return logposition.Position{}
+		return logposition.Observation{}
 	}
-	return logposition.Position{TermID: termID, Generation: reader.ReadUint(), Term: reader.ReadUint(), Index: reader.ReadUint()}
+	position := logposition.Position{TermID: termID, Generation: reader.ReadUint(), Term: reader.ReadUint(), Index: reader.ReadUint()}
+	return logposition.Observation{Position: position, AddressDigest: reader.ReadUint()}
 }
 
 func (c *Client) decodePositionEnvelope(content []byte) ([]byte, error) {
 	reader := wire.NewReader(content)
-	position := readPosition(reader)
+	observation := readObservation(reader)
 	reply := reader.ReadBytes()
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
-	if c.OnPosition != nil {
-		c.OnPosition(position)
+	if c.OnObservation != nil {
+		c.OnObservation(observation)
 	}
 	return reply, nil
 }

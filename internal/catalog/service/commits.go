@@ -62,6 +62,9 @@ func (q *commitQueue) takeRound() []*pendingCommit {
 }
 
 func (s *Service) commitGroup(ctx context.Context, group *catalog.Group) (*catalog.CommitReply, error) {
+	if err := s.checkNoRefusal(errcode.CatalogUnavailable, ""); err != nil {
+		return nil, err
+	}
 	commit := &pendingCommit{group: group, byteCount: len(wire.Marshal(group)), done: make(chan struct{})}
 	s.commits.add(commit)
 	select {

@@ -3,22 +3,30 @@ package service
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/consensus/logposition"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 )
 
-// getAppliedPosition returns the position of the last applied command, or zero if the state cannot be read.
-func (s *Service) getAppliedPosition() logposition.Position {
+// getObservation returns the position of the last applied command with this member's addresses, or zero if the state cannot be read.
+func (s *Service) getObservation() logposition.Observation {
 	position, err := readLocal(s, func(kv.Reader) (logposition.Position, error) { return s.machine.GetLastEntry(), nil })
 	if err != nil || position.TermID == 0 {
-		return logposition.Position{}
+		return logposition.Observation{}
 	}
 	position.Generation = s.node.GetStatus().Generation
-	return position
+	return logposition.Observation{Position: position, AddressDigest: s.computeAddressDigest()}
+}
+
+func (s *Service) computeAddressDigest() uint64 {
+	members := s.node.ListMembers()
+	if consensus.IsListenAddress(members[0].Address) {
+		return logposition.ListenAddressDigest
+	}
+	return logposition.ComputeAddressDigest(members)
 }
 
 // hasAppliedPositions reports whether this member has applied all of positions. A lagging member has not.
@@ -30,7 +38,10 @@ func (s *Service) hasAppliedPositions(positions ...logposition.Position) (bool, 
 }
 
 // hasLostPositions reports whether the catalog lacks one of positions, which were committed before the call, even after a barrier.
+// It ignores those of earlier generations, whose loss the operator has accepted.
 func (s *Service) hasLostPositions(ctx context.Context, positions ...logposition.Position) (bool, error) {
+	generation := s.node.GetStatus().Generation
+	positions = slices.DeleteFunc(slices.Clone(positions), func(position logposition.Position) bool { return position.Generation < generation })
 	if hasApplied, err := s.hasAppliedPositions(positions...); hasApplied || err != nil {
 		return false, err
 	}
@@ -46,7 +57,7 @@ func (s *Service) hasLostPositions(ctx context.Context, positions ...logposition
 func (s *Service) requiresPosition(observation logposition.Observation) bool {
 	return observation.Position.TermID != 0 &&
 		observation.Position.Generation >= s.node.GetStatus().Generation &&
-		observation.AddressDigest != logposition.ComputeAddressDigest(s.node.ListMembers())
+		observation.AddressDigest != s.computeAddressDigest()
 }
 
 // mayServeObservation is false if these coordinators may be an outdated copy of those that the worker has observed.
@@ -67,53 +78,8 @@ func (s *Service) checkObservation(ctx context.Context, request *catalog.Registe
 	if isLost, err := s.hasLostPositions(ctx, observation.Position); !isLost {
 		return err
 	}
-	s.refusedWorkers.recordRefusal(name, s.listMemberIncarnations()[name])
+	s.recordWorkerRefusal(request.Registration.Peer)
 	return errcode.New(errcode.Conflict, "worker %q has seen commits of its coordinators that their moved directories lack; "+
 		"stop these coordinators, and move the current directories instead; to accept the loss of the later batches, "+
 		"delete the file \"position\" in the worker's data directory", name)
-}
-
-// listMemberIncarnations returns, by name, the incarnations of the workers that are not removed.
-func (s *Service) listMemberIncarnations() map[string]catalog.Incarnation {
-	incarnations := map[string]catalog.Incarnation{}
-	// View fails only if this coordinator has stopped already.
-	_ = s.node.View(func(kv.Reader) {
-		workers := s.GetRoster().Workers
-		for id, health := range s.machine.ListWorkerHealth() {
-			if !health.IsRemoved {
-				incarnations[workers[id].Peer.Name] = health.Incarnation
-			}
-		}
-	})
-	return incarnations
-}
-
-// refusedWorkers has the workers that checkObservation has refused. They have exited, so no probe reaches them.
-type refusedWorkers struct {
-	mu sync.Mutex
-	// incarnations has, by name, the incarnation that was current at the refusal.
-	incarnations map[string]catalog.Incarnation
-}
-
-func (r *refusedWorkers) recordRefusal(name string, incarnation catalog.Incarnation) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.incarnations == nil {
-		r.incarnations = map[string]catalog.Incarnation{}
-	}
-	r.incarnations[name] = incarnation
-}
-
-// listRefusedWorkers returns the names of the refusedWorkers that have neither registered nor been removed since.
-func (s *Service) listRefusedWorkers(context.Context, *struct{}) (*[]string, error) {
-	incarnations := s.listMemberIncarnations()
-	s.refusedWorkers.mu.Lock()
-	defer s.refusedWorkers.mu.Unlock()
-	var names []string
-	for name, refused := range s.refusedWorkers.incarnations {
-		if current, isMember := incarnations[name]; isMember && current == refused {
-			names = append(names, name)
-		}
-	}
-	return &names, nil
 }

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -21,27 +22,41 @@ func (s *Service) newMovedError() error {
 		"stop this previous process, or if it belongs to a copy, start the copy's workers", s.config.Consensus.Name)
 }
 
-// isPreviousProcess asks workers for their coordinators. It reports whether one answers, and all that answer have recorded a move from these.
+// isPreviousProcess asks workers for their coordinators. It reports whether one answers, and all that answer follow successors of these.
 func (s *Service) isPreviousProcess(ctx context.Context, workers []rpc.Peer) bool {
 	own := s.getCoordinatorList()
 	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
 	defer cancel()
-	lists := make([]*catalog.CoordinatorList, len(workers))
+	var hasAnswer, hasOwnWorker atomic.Bool
 	var calls panics.WaitGroup
-	for index, worker := range workers {
+	for _, worker := range workers {
 		calls.Go(func() {
-			list, err := catalog.GetCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, worker, new(struct{}))
+			followed, err := catalog.GetCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, worker, new(struct{}))
 			if err != nil {
 				return
 			}
-			if lists[index] = list; !list.HasReplaced(&own) {
+			hasAnswer.Store(true)
+			if !s.followsSuccessors(ctx, followed, &own) {
+				hasOwnWorker.Store(true)
 				cancel() // No other answer changes the result.
 			}
 		})
 	}
 	calls.Wait()
-	lists = slices.DeleteFunc(lists, func(list *catalog.CoordinatorList) bool { return list == nil })
-	return len(lists) > 0 && !slices.ContainsFunc(lists, func(list *catalog.CoordinatorList) bool { return !list.HasReplaced(&own) })
+	return hasAnswer.Load() && !hasOwnWorker.Load()
+}
+
+// followsSuccessors reports whether a worker has recorded a move from own, or has seen a commit that this catalog lacks.
+// After a rollback in place, the latter lasts only until its next heartbeat.
+func (s *Service) followsSuccessors(ctx context.Context, followed *catalog.FollowedCoordinators, own *catalog.CoordinatorList) bool {
+	if followed.List.HasReplaced(own) {
+		return true
+	}
+	if followed.List.ClusterID != own.ClusterID {
+		return false
+	}
+	isLost, _ := s.hasLostPositions(ctx, followed.Position) // It is false without a quorum, and then no snapshot commits.
+	return isLost
 }
 
 // checkReplacement precedes the first snapshot of a process, for which the workers are not yet down.

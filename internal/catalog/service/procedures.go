@@ -20,28 +20,28 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.RegisterProcedure.Handle(mux, s.locateRegistrar, s.registerWorker)
 	catalog.HeartbeatProcedure.Handle(mux, s.LocateLeader, s.answerHeartbeat)
 	catalog.ListAssignmentsProcedure.Handle(mux, s.LocateLeader, s.listAssignments)
-	catalog.ReportCopiesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.reportCopies)
-	catalog.OfferCopiesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.offerCopies)
-	catalog.OpenExtentProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.openExtent)
+	catalog.ReportCopiesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.reportCopies)
+	catalog.OfferCopiesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.offerCopies)
+	catalog.OpenExtentProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.openExtent)
 	catalog.ListProbeTargetsProcedure.Handle(mux, s.LocateLeader, s.listProbeTargets)
-	catalog.SealExtentProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.sealExtent)
+	catalog.SealExtentProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.sealExtent)
 	streams := &streamLeases{service: s, byKey: map[streamKey]*streamLease{}}
-	catalog.CommitProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, streams.commitGroup)
-	catalog.ListIDsProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, streams.listIDs)
+	catalog.CommitProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, streams.commitGroup)
+	catalog.ListIDsProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, streams.listIDs)
 	catalog.ReleaseIDLeaseProcedure.Handle(mux, s.LocateLeader, streams.releaseIDLease)
 	catalog.FindPurgedIDsProcedure.Handle(mux, s.LocateLeader, s.findPurgedIDs)
-	catalog.CheckBatchesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.checkBatches)
-	catalog.CreateTableProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.createTable)
+	catalog.CheckBatchesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.checkBatches)
+	catalog.CreateTableProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.createTable)
 	catalog.ListTablesProcedure.Handle(mux, s.LocateLeader, s.listTables)
 	catalog.ListLoadsProcedure.Handle(mux, s.LocateLeader, s.listLoads)
 	catalog.ReadLoadFeedProcedure.Handle(mux, s.LocateLeader, s.ReadLoadFeed)
-	catalog.UpdateClaimProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.UpdateClaim)
-	catalog.SetLoadTimesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.SetLoadTimes)
-	catalog.UpdateFollowerMarkProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.serveFollowerMark)
-	catalog.UpdateFollowerProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.serveFollowerUpdate)
+	catalog.UpdateClaimProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.UpdateClaim)
+	catalog.SetLoadTimesProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.SetLoadTimes)
+	catalog.UpdateFollowerMarkProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.serveFollowerMark)
+	catalog.UpdateFollowerProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.serveFollowerUpdate)
 	catalog.GetSourceStatusProcedure.Handle(mux, s.LocateLeader, s.GetSourceStatus)
-	catalog.AcceptRejectsProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.AcceptRejects)
-	catalog.ReportExpiredTimeProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.ReportExpiredTime)
+	catalog.AcceptRejectsProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.AcceptRejects)
+	catalog.ReportExpiredTimeProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.ReportExpiredTime)
 }
 
 // LocateLeader is the leader.Locator of this coordinator.
@@ -84,6 +84,9 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 			"correct its --join, or if they were restored from a cold copy, empty its data directory", name, request.Generation, status.Generation)
 	}
 	if err := s.checkObservation(ctx, request); err != nil {
+		return nil, err
+	}
+	if err := s.checkNoRefusal(errcode.ShardUnavailable, registration.Peer.Name); err != nil {
 		return nil, err
 	}
 	if err := s.checkAddress(ctx, registration.Peer); err != nil {
@@ -134,10 +137,11 @@ func (s *Service) answerHeartbeat(ctx context.Context, request *catalog.Heartbea
 	}
 	if reply.Successor == nil {
 		s.liveness.observeHeartbeat(request)
+		s.refusedWorkers.deleteRefusal(request.Incarnation)
 	} else if name := reply.Successor.Name; name != "" {
 		s.evictions.recordEviction(name, request.Incarnation.Revision)
 	}
-	reply.LeaderID, reply.Position = s.leaderID, s.getAppliedPosition()
+	reply.LeaderID, reply.Observation = s.leaderID, s.getObservation()
 	reply.IntervalMilliseconds = uint32(getHeartbeatInterval(len(s.GetRoster().Workers)).Milliseconds())
 	return reply, nil
 }

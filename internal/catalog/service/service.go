@@ -124,7 +124,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	s.registerWorkerProcedures(mux)
 	timesource.ReadProcedure.Handle(mux, s.readOwnClocks)
 	catalog.CheckRestoreProcedure.Handle(mux, s.LocateLeader, s.checkRestoreAttempt)
-	catalog.RecordRefusalProcedure.HandleWithPosition(mux, s.LocateLeader, s.getAppliedPosition, s.recordRefusal)
+	catalog.RecordRefusalProcedure.HandleWithPosition(mux, s.LocateLeader, s.getObservation, s.recordRefusal)
 	listOutdatedWorkersProcedure.Handle(mux, s.LocateLeader, s.listOutdatedWorkers)
 	listRefusedWorkersProcedure.Handle(mux, s.listRefusedWorkers)
 	memberStatusProcedure.Handle(mux, s.getMemberStatus)

@@ -26,6 +26,7 @@ type positionFile struct {
 	Version     uint64                  `cbor:"1,keyasint"`
 	ClusterID   catalog.ClusterID       `cbor:"2,keyasint"`
 	Observation logposition.Observation `cbor:"3,keyasint"`
+	JoinDigest  uint64                  `cbor:"4,keyasint"`
 }
 
 // loadPosition passes the stored position to the catalog's client. An unreadable file must not keep the worker's copies from queries.
@@ -40,7 +41,7 @@ func loadPosition(config *Config, clusterID catalog.ClusterID) {
 	case err != nil:
 		config.Logger.Warn("cannot read the last position in the coordinators' log, so an outdated copy of them is not refused", "error", err)
 	case file.Version == positionFileVersion && file.ClusterID == clusterID:
-		config.Catalog.SetStoredObservation(file.Observation)
+		config.Catalog.SetStoredObservation(file.Observation, file.JoinDigest)
 	}
 }
 
@@ -54,6 +55,7 @@ func (n *Node) storePositions(ctx context.Context) {
 			continue
 		}
 		file := positionFile{Version: positionFileVersion, ClusterID: n.session.Load().GetClusterID(), Observation: observation}
+		file.JoinDigest = n.config.Catalog.GetJoinDigest()
 		// The disk's monitor reports a failed or full disk, and the next interval repeats the write.
 		if vfs.WriteFile(n.config.FS, path.Join(n.config.Directory, positionFileName), wire.MarshalWithChecksum(file)) == nil {
 			stored = observation

@@ -25,12 +25,15 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Generation, other.Generation), cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
-// Observation is a committed Position that a worker has seen, and the ComputeAddressDigest of its coordinators.
+// Observation is a committed Position that a worker has seen, and the ComputeAddressDigest of the leader that has sent it.
 type Observation struct {
 	_             struct{} `cbor:",toarray"`
 	Position      Position
 	AddressDigest uint64
 }
+
+// ListenAddressDigest is the digest of a single coordinator that knows only its listen address, which is equal on every machine.
+const ListenAddressDigest = 0
 
 // ComputeAddressDigest returns a hash of the addresses of coordinators, whatever their order.
 func ComputeAddressDigest(coordinators []rpc.Peer) uint64 {
