@@ -24,9 +24,27 @@ Such a worker registers again, or its lost position would make it refuse the nex
 
 The position is in the header of every call, because a member that keeps its address redirects a running worker to the copy without any registration or announcement.
 
+## Whose addresses
+
+The first version hashed the list that the worker had from its registration. That list gets outdated while the positions advance, which caused [a false refusal and a loss](bugs/position-had-the-addresses-of-another-leader.md). Each reply now has its sender's hash.
+
+Leaders whose `--join` differ have different hashes, so a rollback in place under another leader is refused. A hash of the members' own addresses in the address table would be equal on all of them.
+It was not built: behind NAT, a copy can keep every own address, and the refusal would become a silent loss.
+
+## What a refusal stops
+
+A worker of a cold copy with a wrong `--join` also has a position that the catalog lacks, and the two logs cannot tell which side is the copy.
+
+| Option | Outcome |
+|---|---|
+| A refusal only fails `set-addresses` | The first version. The copy [admitted the other workers](bugs/refused-copy-admitted-other-workers.md), and 20 of 31 batches were lost. |
+| Every refusal stops the leader | Not built. One stray worker would stop a healthy cluster. |
+| **A refusal at the worker's registered address stops it, until that worker is heard from** | Chosen. A stray worker has another address, or the registered process sends heartbeats. |
+| Commit the refusal to the catalog | Not built for lack of time. It would survive an election, and let every member refuse queries. |
+
 ## Cost
 
-A header has about 25 more bytes, and the catalog one record for each election. A leader with the worker's addresses compares only their hash.
+A header has about 25 more bytes, a reply with a position 10 more for the hash, and the catalog one record for each election. A leader with the worker's addresses compares only their hash.
 With 3 coordinators and 3 workers on one loaded machine, and 600 successive batches of one record in each of three alternating runs:
 
 | Build | Median latency of a batch | CPU time of the coordinators |

@@ -347,3 +347,28 @@ func TestRunningWorkerFollowsAnOutdatedSurvivorAfterARecovery(t *testing.T) {
 		require.NoError(c.t, c.callCatalog(c.worker))
 	})
 }
+
+func TestWorkerAcceptsARollbackUnderALeaderWithAnotherSpelling(t *testing.T) {
+	runMemberCluster(t, func(c *memberCluster) {
+		restartWithOwnSpellings := func() (leaderName string) {
+			c.stopMembers()
+			for index, machine := range c.members {
+				peers := c.listMembers()
+				peers[(index+1)%len(peers)].Address += ".private"
+				machine.service = c.startCoordinator(peers, index, machine.fs, machine.state)
+			}
+			c.commitSnapshot()
+			return c.members[0].service.GetConsensusStatus().Leader.Name
+		}
+		earlier := c.copyMembers()
+		leaderName := restartWithOwnSpellings()
+		c.stopWorker()
+		c.stopMembers()
+		for index, machine := range c.members {
+			machine.fs, machine.state = earlier[index].fs, earlier[index].state
+		}
+		restartWithOwnSpellings()
+		c.stopMachine(c.members[slices.IndexFunc(c.listMembers(), func(peer rpc.Peer) bool { return peer.Name == leaderName })])
+		knownbug.ExpectFailure(c.t, lostCommitsMessage, c.rejoinWorker())
+	})
+}
