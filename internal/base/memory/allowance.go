@@ -1,6 +1,10 @@
 package memory
 
-import "context"
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+)
 
 // allowanceStepDivisor makes an Allowance grow by at least an eighth, so that a growing list rarely takes the pool's mutex.
 const allowanceStepDivisor = 8
@@ -13,11 +17,24 @@ type Allowance struct {
 	coveredBytes int64
 	// addedBytes is the sum of the arguments of Add.
 	addedBytes int64
+	// isSpareOnly is set by NewSpareAllowance.
+	isSpareOnly bool
 }
+
+// ErrNoSpareMemory is the error of an Allowance from NewSpareAllowance.
+var ErrNoSpareMemory = errcode.New(errcode.Overloaded, "the node has too little spare memory")
 
 // NewAllowance returns an empty Allowance.
 func NewAllowance(ctx context.Context) *Allowance {
 	return &Allowance{ctx: ctx, reservation: GetReservation(ctx)}
+}
+
+// NewSpareAllowance returns an empty Allowance for work that has a fallback. It never waits, and
+// fails with ErrNoSpareMemory if Reservation.MaybeGrow refuses.
+func NewSpareAllowance(ctx context.Context) *Allowance {
+	allowance := NewAllowance(ctx)
+	allowance.isSpareOnly = true
+	return allowance
 }
 
 // Cover makes the allowance at least totalBytes, or fails as Reservation.Grow does. It is cheap enough to call per element.
@@ -26,10 +43,20 @@ func (a *Allowance) Cover(totalBytes int64) error {
 		return nil
 	}
 	growthBytes := max(totalBytes-a.coveredBytes, a.coveredBytes/allowanceStepDivisor)
-	if err := a.reservation.Grow(a.ctx, growthBytes); err != nil {
+	if err := a.growReservation(growthBytes); err != nil {
 		return err
 	}
 	a.coveredBytes += growthBytes
+	return nil
+}
+
+func (a *Allowance) growReservation(byteCount int64) error {
+	if !a.isSpareOnly {
+		return a.reservation.Grow(a.ctx, byteCount)
+	}
+	if !a.reservation.MaybeGrow(byteCount) {
+		return ErrNoSpareMemory
+	}
 	return nil
 }
 

@@ -77,7 +77,7 @@ func (d *Day) deriveColumns(ctx context.Context) (cannotFail bool) {
 	return true
 }
 
-// derive returns nil if the column has too many inputs, or if its expression fails for one.
+// derive returns nil if the column has too many inputs, if its expression fails for one, or if its caches exceed the spare memory.
 func (d *Day) derive(ctx context.Context, column *plan.DerivedColumn) *Derivation {
 	if len(column.Inputs) != 1 || column.Filter != nil || column.IsConfined {
 		return nil
@@ -88,6 +88,7 @@ func (d *Day) derive(ctx context.Context, column *plan.DerivedColumn) *Derivatio
 	if derived.Source == nil || err != nil {
 		return nil
 	}
+	program.UseOnlySpareMemory() // Days are evaluated in parallel, and their segments are the fallback.
 	if derived.Source.HasNulls {
 		derived.NullValue, err = program.EvaluateRow([]value.Value{{}})
 	}

@@ -32,7 +32,7 @@ func (c *callCache) resizeEntry(entryBytes *int, newBytes int) error {
 	caches, growthBytes := &c.meter.caches, newBytes-*entryBytes
 	if excessBytes := caches.byteCount + growthBytes - unreservedCacheBytes; excessBytes > 0 {
 		if caches.allowance == nil {
-			caches.allowance = memory.NewAllowance(c.meter.ctx)
+			caches.allowance = c.meter.newAllowance()
 		}
 		if err := caches.allowance.Cover(int64(excessBytes)); err != nil {
 			return err
@@ -49,6 +49,10 @@ func (c *callCache) removeEntries() {
 	c.meter.caches.byteCount -= c.byteCount
 	c.byteCount = 0
 }
+
+// UseOnlySpareMemory makes an evaluation fail with memory.ErrNoSpareMemory if its caches or long text arguments do not fit into
+// spare memory. It is for programs that run in parallel, each with its own caches. It must precede the first evaluation.
+func (p *Program) UseOnlySpareMemory() { p.meter.isSpareOnly = true }
 
 // Release returns the memory of the caches of p before the reservation of its context is released. It must be the last use of p, which may be nil.
 func (p *Program) Release() {

@@ -40,6 +40,8 @@ type workMeter struct {
 	cachedBytes, lastAutomatonBytes int
 	// caches has the parsed size of those caches, which can be a multiple of cachedBytes.
 	caches cacheMemory
+	// isSpareOnly is set by Program.UseOnlySpareMemory.
+	isSpareOnly bool
 	// lowercaseText is the buffer of lowerInScratch, which thousands of patterns can share.
 	lowercaseText []byte
 }
@@ -56,10 +58,17 @@ func (m *workMeter) addArgument(argument Datum, isComputed bool) error {
 	return nil
 }
 
+func (m *workMeter) newAllowance() *memory.Allowance {
+	if m.isSpareOnly {
+		return memory.NewSpareAllowance(m.ctx)
+	}
+	return memory.NewAllowance(m.ctx)
+}
+
 // coverArguments requires that computedBytes exceeds MaxTextBytes.
 func (m *workMeter) coverArguments() error {
 	if m.argumentMemory == nil {
-		m.argumentMemory = memory.NewAllowance(m.ctx)
+		m.argumentMemory = m.newAllowance()
 	}
 	return m.argumentMemory.Cover(int64(m.computedBytes - MaxTextBytes))
 }

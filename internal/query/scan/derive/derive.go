@@ -12,7 +12,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -29,23 +28,12 @@ func AddColumns(ctx context.Context, input scan.Input, columns []plan.DerivedCol
 		return input, func() {}, nil
 	}
 	d := &deriver{
-		columns: columns, stages: splitFilter(input.Filter, columns), parallelism: input.Parallelism,
+		columns: columns, stages: splitFilter(input.Filter, columns),
 		spiller: cmp.Or(input.Spiller, scan.NewSpiller(nil)), reservation: memory.GetReservation(ctx).NewSibling("the values of the query's expressions"),
 	}
 	results := make([][]derivedSlice, len(input.Slices))
-	release = func() {
-		for _, result := range slices.Concat(results...) {
-			result.storage.release()
-		}
-	}
-	err = cpu.ForEach(ctx, len(input.Slices), input.Parallelism, func(index int) error {
-		err := d.appendDerivedSlice(ctx, &results[index], input.Slices[index], false)
-		if errors.Is(err, errScratchExceeded) {
-			return d.spiller.RunExclusively(ctx, func() error { return d.appendDerivedParts(ctx, &results[index], input.Slices[index]) })
-		}
-		return err
-	})
-	if err != nil {
+	release = func() { releaseSlices(slices.Concat(results...)) }
+	if err := d.deriveSlices(ctx, input, results); err != nil {
 		release()
 		return input, func() {}, err
 	}
@@ -84,10 +72,11 @@ func splitFilter(filter *plan.Predicate, columns []plan.DerivedColumn) []plan.Pr
 
 // deriver adds the derived columns to the segments of one task.
 type deriver struct {
-	columns     []plan.DerivedColumn
-	stages      []plan.Predicate
-	parallelism int
-	spiller     *scan.Spiller
+	columns []plan.DerivedColumn
+	stages  []plan.Predicate
+	// limits changes between the passes of deriveSlices.
+	limits  chunkLimits
+	spiller *scan.Spiller
 	// reservation covers the columns that stay in memory.
 	reservation *memory.Reservation
 }
@@ -96,6 +85,25 @@ type deriver struct {
 type derivedSlice struct {
 	segment.Slice
 	storage *columnStorage
+}
+
+func releaseSlices(results []derivedSlice) {
+	for _, result := range results {
+		result.storage.release()
+	}
+}
+
+// deriveSlice returns slice with the derived columns, in one or more parts. After an error it holds no memory.
+func (d *deriver) deriveSlice(ctx context.Context, slice segment.Slice) (results []derivedSlice, err error) {
+	err = d.appendDerivedSlice(ctx, &results, slice, false)
+	if errors.Is(err, errScratchExceeded) {
+		err = d.spiller.RunExclusively(ctx, func() error { return d.appendDerivedParts(ctx, &results, slice) })
+	}
+	if err != nil {
+		releaseSlices(results)
+		return nil, err
+	}
+	return results, nil
 }
 
 // appendDerivedParts halves the batches of slice until the scratch space suffices. The caller holds the spiller's lock.
@@ -131,7 +139,7 @@ func (d *deriver) appendDerivedSlice(ctx context.Context, results *[]derivedSlic
 			return err
 		}
 		scratch := &scratchSpace{reservation: memory.GetReservation(ctx), isExclusive: isExclusive}
-		if err := derived.addColumn(ctx, &ColumnEvaluation{DerivedColumn: &d.columns[index], rows: rows, parallelism: d.parallelism, scratch: scratch}); err != nil {
+		if err := derived.addColumn(ctx, &ColumnEvaluation{DerivedColumn: &d.columns[index], rows: rows, chunkLimits: d.limits, scratch: scratch}); err != nil {
 			return err
 		}
 	}

@@ -22,8 +22,8 @@ type ColumnEvaluation struct {
 	*plan.DerivedColumn
 	InputColumns []*segment.Column
 	rows         *rowfilter.Selection
-	parallelism  int
 	scratch      *scratchSpace
+	chunkLimits
 	// buffers are recycled by release.
 	buffers [][]uint32
 }

@@ -92,6 +92,9 @@ func (e *ColumnEvaluation) NewChunkEvaluator(ctx context.Context, evaluationCoun
 func (e *ColumnEvaluation) evaluateChunk(ctx context.Context, codes [][]uint32, resultNumbers []uint32) (batch.Vector, error) {
 	evaluator, err := e.NewChunkEvaluator(ctx, len(resultNumbers))
 	defer evaluator.program.Release()
+	if e.isSpareOnly {
+		evaluator.program.UseOnlySpareMemory()
+	}
 	values, vectorCodes := &evaluator.results.values, make([][]uint32, len(codes))
 	for start := 0; start < len(resultNumbers) && err == nil; start += expression.VectorSize {
 		end := min(start+expression.VectorSize, len(resultNumbers))
