@@ -115,3 +115,17 @@ func memoize[Result any](site callSite, estimateBytes sizeEstimator, parse func(
 		return last.result, last.err
 	}
 }
+
+// keepFirstResult returns parse for a text that is the same in each call. Unlike memoize, it does not
+// compare the text for each row, which takes time proportional to its length. An error is not kept.
+func keepFirstResult[Result any](parse func(string) (Result, error)) func(string) (Result, error) {
+	var result Result
+	isParsed := false
+	return func(text string) (_ Result, err error) {
+		if !isParsed {
+			result, err = parse(text)
+			isParsed = err == nil
+		}
+		return result, err
+	}
+}

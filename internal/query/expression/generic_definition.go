@@ -200,6 +200,9 @@ func newMembershipTest(site callSite) implementation {
 		}
 		return set, nil
 	})
+	if site.Operands[1].TrimRelabeling().IsConstant() {
+		getSet = keepFirstResult(getSet)
+	}
 	return func(arguments []Datum) (Datum, error) {
 		switch set, err := getSet(arguments[1].Text); {
 		case err != nil:
