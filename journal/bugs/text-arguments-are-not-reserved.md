@@ -10,4 +10,4 @@
 - **Rejected:** A lower limit on the caches, which would parse a long `IN` list again for each row. The sizes of the texts as the estimate: a `LIKE` pattern takes 40 bytes for each percent sign, and a set up to 96 for each element.
 - **Test:** `TestTextArgumentsOfAnExpressionAreReserved`, `TestCachedPatternsOfAnExpressionAreReserved` for each kind of cache, and `TestGeneratedColumnReservesItsTextsAndQuarantinesNoRecordForALackOfMemory`.
 - **Cost:** An addition and a comparison for each argument. Three nested calls on a short text took 110 to 137 ns instead of 110 to 130, in four alternating runs. A cache hit costs nothing more, and a regular expression one comparison.
-  A statement or a batch whose caches do not fit now gets 413.
+  A statement or a batch whose caches do not fit [with one thread](../expression-threads.md) now gets 413.
