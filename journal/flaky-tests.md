@@ -42,6 +42,19 @@ and 5 or 22 s without it. The machine had a load of 60 to 330 on 32 cores. Longe
 - Two changes to the throttle were meant to lower the peak. Stopping its growth at half the delay gave 46 ms, but filled only 54% of a link with a 40 ms round trip. Shrinking in proportion to the queue left it at 78 ms.
   The test thus covers one order now, and the other orders stay within the 100 ms that the throttle promises.
 
+## A second search
+
+Each test, and each package as a whole, was repeated by expected gain: a new or concurrent test counted more, and each further run counted less. The load was 120 to 210 on 32 cores.
+
+| Test | Failed | Cause | Fix |
+|---|--:|---|---|
+| `TestKeyedExchangeIsLinearInTheRecords` | 3 of 40, with the race detector | **Product:** [an eviction removed the scratch file](bugs/eviction-removes-the-scratch-file-of-an-exchange.md) | Keep the file |
+| `TestNothingIsPreloadedForFewQueries...` | 1 of 27 | Its probe was the eighth query, and raced with the preload that it started | The seventh query probes |
+| `TestFollowerOfSkippedTextStops...` | once, in the whole package | It did not poll its pipe for 15 s, so the lease expired | The fixture renews an expired lease before it lists the loads. A build with a lease of 4 s, and a longer sleep before each listing, found one more such test |
+| `TestScripts/completeness/a_restart_after_the_writer_has_closed...` | once, in the whole package | Probably the child process of a parallel test, which has the closed writer's descriptor until its exec; not reproduced | The fixture waits until only its own process writes the file |
+
+Repeating one test does not show the last two. To predict rarer failures, a copy of testify recorded how close each ordering assertion came to its bound, and the tests whose margins varied were repeated further.
+
 ## The run's length
 
 Under the race detector a virtual clock has one thread, so `test/simulation` took 936 s of a run's 1,032. Six of its longest tests now run in child processes.

@@ -65,6 +65,8 @@ type fixture struct {
 	startTime time.Time
 	elapsed   atomic.Int64
 	followers []*follower
+	// pipes are the followed pipes whose polls the test makes.
+	pipes []*fileLoad
 	// modifiedTime is the last that touchFile has set.
 	modifiedTime time.Time
 	mu           sync.Mutex
@@ -150,6 +152,7 @@ func (f *fixture) newLoader(config Config) *Loader {
 		config.Source = "edge"
 	}
 	files := New(config)
+	files.detectWriter = detectOwnWriter
 	files.getTime = func() time.Time { return time.Now().Add(time.Hour) }
 	return files
 }
@@ -273,6 +276,7 @@ func (f *fixture) listLoads() []client.Load {
 
 // listOpenStates returns the sorted states of the loads that are not complete.
 func (f *fixture) listOpenStates() (states []string) {
+	f.renewExpiredLeases()
 	for _, load := range f.listLoads() {
 		if load.State != client.LoadComplete {
 			states = append(states, load.State)

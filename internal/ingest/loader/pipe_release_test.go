@@ -48,6 +48,7 @@ func (p *releasingPipe) openPipe() {
 	p.load = p.newLoader(Config{ChunkBytes: testPipeChunkBytes, Shard: p.shard}).newFileLoad(&input{name: standardInputName, file: temporary, copyDone: make(chan struct{})})
 	p.t.Cleanup(p.load.file.close)
 	p.load.isFollowed, p.load.pipeTailBytes = true, testPipeTailBytes
+	p.pipes = append(p.pipes, &p.load)
 }
 
 func (p *releasingPipe) storeText(text string) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/shorttest"
 )
 
@@ -55,7 +56,10 @@ func TestExtractOfSkippedTextIsRefusedOnceItExceedsTheRange(t *testing.T) {
 			second := &releasingPipe{scriptRunner: pipe.scriptRunner}
 			second.openPipe()
 			require.NoError(pipe.t, second.storeText(extract))
+			extractLoad := second.load.stored
 			require.ErrorContains(pipe.t, second.storeText(rest), "copy of the pipe")
+			// The refused pipe keeps its lease, so its load would be listed after client.LeaseTimeout.
+			require.NoError(pipe.t, second.load.closePipeLoad(pipe.t.Context(), extractLoad, client.LoadComplete))
 		},
 		"object": func(pipe *releasingPipe, extract, rest string) {
 			require.NoError(pipe.t, pipe.loadObjectText(Config{}, extract))
