@@ -191,10 +191,13 @@ func (p *Poller) pollObjects(ctx context.Context, isFull bool) error {
 			failed.isListed = false
 		}
 	}
-	if err := p.loadListedObjects(ctx); err != nil {
+	if err := cmp.Or(p.loadListedObjects(ctx), p.Loader.DeferObjectFailures(ctx)); err != nil {
 		return err
 	}
 	if isFull {
+		if err := p.index.failedKeys.ClearCoveredRanges(ctx); err != nil {
+			return err
+		}
 		p.reportHiddenObjects()
 	}
 	maps.DeleteFunc(p.failureByKey, func(_ keyHash, failed *failure) bool { return !failed.isListed })
@@ -224,12 +227,27 @@ func (p *Poller) loadListedObjects(ctx context.Context) error {
 			continue
 		}
 		p.lastKey, p.objectCount = max(p.lastKey, object.Key), p.objectCount+1
-		key, version := hashKeyID(loader.FormatKeyID(p.Prefix.GetBucket(), object.Key)), convertVersion(object)
-		if !p.index.checkVersion(key, version) && p.isAttemptDue(key, version) {
+		keyID := loader.FormatKeyID(p.Prefix.GetBucket(), object.Key)
+		key, version := hashKeyID(keyID), convertVersion(object)
+		isLoaded := p.index.checkVersion(key, version)
+		if err := p.maybeFindFailedKeys(ctx, isLoaded); err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		p.index.failedKeys.AddListedKey(keyID)
+		if !isLoaded && p.isAttemptDue(key, version) {
 			group.Go(func() error { return p.loadObject(ctx, object.Key, key, version) })
 		}
 	}
 	return group.Wait()
+}
+
+// maybeFindFailedKeys sets p.index.failedKeys once, if the current key of the listing may begin a range.
+// A range enters the feed before any of its objects is loaded, so a loaded key needs no request unless the feed has one.
+func (p *Poller) maybeFindFailedKeys(ctx context.Context, isLoaded bool) (err error) {
+	if p.index.failedKeys == nil && p.index.tableID != 0 && (!isLoaded || p.index.hasKeyRange) {
+		p.index.failedKeys, err = p.Loader.FindFailedKeyRanges(ctx, p.Prefix.GetBucket())
+	}
+	return err
 }
 
 func convertVersion(object objectstore.ObjectInfo) loader.ObjectVersion {

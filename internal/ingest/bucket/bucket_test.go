@@ -40,6 +40,8 @@ func TestScenarios(t *testing.T) {
 		"retracted_rename": checkRetractedObjectAfterRename, "retracted_earlier": checkCopyOfRetractedObjectOfEarlierRelease,
 		"retracted_replacement": checkCopyOfVersionBeforeRetractedOne, "line_terminators": checkCopyWithOtherLineTerminators,
 		"file_terminators": checkCopyOfFileWithOtherLineTerminators, "retracted_accepted": checkRereadingOfAcceptedCopy,
+		"missing_table": checkObjectsThatLackedTheirTable, "missing_table_rerun": checkRerunAfterCreateTable,
+		"missing_table_deleted": checkDeletedObjectThatLackedItsTable,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

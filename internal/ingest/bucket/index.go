@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"hash/maphash"
+	"strings"
 	"sync"
 
 	"github.com/shardstat/shardstat/client"
@@ -42,6 +43,10 @@ type index struct {
 	tableID          uint32
 	epoch            uint64
 	lastChangeNumber uint64
+	// hasKeyRange is set if the feed has shown a load that is a range of failed keys.
+	hasKeyRange bool
+	// failedKeys is nil until those ranges have been fetched.
+	failedKeys *loader.FailedKeyRanges
 
 	mu         sync.Mutex
 	entryByKey map[keyHash]indexEntry
@@ -69,6 +74,8 @@ func (i *index) readChanges(ctx context.Context, cluster *client.Client, table, 
 		for _, change := range page.Changes {
 			if change.IsRemoved {
 				onRemoval(hashKeyID(loader.GetKeyID(change.LoadID)))
+			} else if !strings.HasPrefix(change.LoadID, loader.FormatBucketID(bucket)) {
+				i.hasKeyRange = true
 			}
 		}
 	}

@@ -18,6 +18,7 @@ type deferredFailure struct {
 	Path        string   `json:"path"`
 	Fingerprint string   `json:"fingerprint"`
 	Tags        []string `json:"tags"`
+	Feed        string   `json:"feed,omitempty"`
 }
 
 // failureMark is the stored form of the deferred failures of one table name, from all sources.
@@ -53,18 +54,23 @@ func (f *fileLoad) listFailedFile(ctx context.Context, failed gap, isSameFile fu
 	} else if f.isFollowed {
 		return nil
 	}
-	if err := f.deferFailure(ctx, failed, isSameFile); err != nil {
-		return fmt.Errorf("record the failed file until table %q exists: %w", f.config.Table, err)
+	return f.deferOrListFailure(ctx, failed, isSameFile)
+}
+
+// deferOrListFailure follows a request that has not found the table.
+func (l *Loader) deferOrListFailure(ctx context.Context, failed gap, isSameFile func(client.Load) bool) error {
+	if err := l.deferFailure(ctx, failed, isSameFile); err != nil {
+		return fmt.Errorf("record the failed file until table %q exists: %w", l.config.Table, err)
 	}
 	// Another loader may have created the table, and read the mark, meanwhile.
-	if err := f.listDeferredFailures(ctx); !isNotFound(err) {
+	if err := l.listDeferredFailures(ctx); !isNotFound(err) {
 		return err
 	}
 	return nil
 }
 
 func (l *Loader) deferFailure(ctx context.Context, failed gap, isSameFile func(client.Load) bool) error {
-	added := deferredFailure{Source: l.config.Source, Path: failed.path, Fingerprint: failed.fingerprint, Tags: failed.tags}
+	added := deferredFailure{Source: l.config.Source, Path: failed.path, Fingerprint: failed.fingerprint, Tags: failed.tags, Feed: failed.feed}
 	for {
 		previous, failures, err := l.fetchFailureMark(ctx)
 		if err != nil {
@@ -119,7 +125,7 @@ func (l *Loader) createFailedLoad(ctx context.Context, failure deferredFailure) 
 	listed := client.Load{ID: id, Name: owner.formatLoadName(failure.Path)}
 	request := newLoadRequest(l.config.Table, listed, newEmptyChunk(listed))
 	request.Load.StartDigest = createOnlyDigest
-	request.Load.Attributes = &client.LoadAttributes{Source: formatLabel(failure.Source), State: client.LoadIncomplete, Tags: failure.Tags}
+	request.Load.Attributes = &client.LoadAttributes{Source: formatLabel(failure.Source), State: client.LoadIncomplete, Tags: failure.Tags, Feed: failure.Feed}
 	_, err := l.config.Cluster.WriteBatch(ctx, request)
 	if isConflict(err) && !isRestoreConflict(err) { // The load has been retracted.
 		return nil

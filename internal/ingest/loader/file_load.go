@@ -64,6 +64,8 @@ type fileLoad struct {
 	stored client.Load
 	// listedLoads are the gaps and failed attempts that this file may clear.
 	listedLoads []client.Load
+	// pendingFailures is used only for a followed pipe.
+	pendingFailures pendingFailures
 	// comparedLoadIDs are the loads that had the fingerprint of the file.
 	comparedLoadIDs []string
 	// absentTags is the condition of the first commit.

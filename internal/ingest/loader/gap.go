@@ -26,6 +26,8 @@ type gap struct {
 	// log is the label of the followed log, whose next follower watches the gap for a rollback. It is empty for other files.
 	log  string
 	tags []string
+	// feed is empty except for a range of failed keys.
+	feed string
 }
 
 // formatNameTag returns the tag of the listed loads of the file's path, or of all pipes.
@@ -115,6 +117,11 @@ func (f *fileLoad) findListedLoads(ctx context.Context, view inputView, loads []
 
 // clearListedLoads follows a pass after which every record of view is stored. reachesEnd is false if the file's load is longer.
 func (f *fileLoad) clearListedLoads(ctx context.Context, view inputView, reachesEnd bool) error {
+	if f.isFollowed && f.file.isPipe() {
+		if err := f.clearPendingFailures(ctx, view); err != nil {
+			return err
+		}
+	}
 	if len(f.listedLoads) == 0 {
 		return nil
 	}

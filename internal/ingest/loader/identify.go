@@ -26,7 +26,7 @@ var errAlreadyStored = errors.New("a longer load has the file's records")
 func (f *fileLoad) resetIdentity() {
 	f.source, f.stored, f.head = nil, client.Load{}, head{}
 	f.absentTags, f.listedLoads, f.replacedID, f.lineage, f.isCompared = nil, nil, "", "", false
-	f.pendingSkips, f.extractedLoads, f.copiedLoads = nil, nil, nil
+	f.pendingSkips, f.extractedLoads, f.copiedLoads, f.pendingFailures = nil, nil, nil, pendingFailures{}
 }
 
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.

@@ -106,30 +106,3 @@ func TestLogThatHadOnlyAPartialFirstLineAndHasGrownIsNoGap(t *testing.T) {
 		`raw access.log ".2.1 - - [31/Jan/2024:00:00:02 +0000] \"GET /a HTTP/1.1\" 200 0\n"`, "follow access.log", "settle")
 	knownbug.ExpectFailure(t, "1 records are stored, with the open states [gap]", runner.checkRows(1))
 }
-
-func TestObjectThatLackedItsTableIsListed(t *testing.T) {
-	t.Parallel()
-	pipe := &releasingPipe{scriptRunner: &scriptRunner{fixture: newFixture(t, startCluster(t))}}
-	require.ErrorContains(t, pipe.loadObjectText(Config{}, billHeader+"a,1\n"), "CREATE TABLE")
-	pipe.runLines(createBillTable, "write a.csv header 10..20:bill", "load a.csv")
-	var err error
-	if len(pipe.listOpenStates()) == 0 {
-		err = errors.New("no load is listed")
-	}
-	knownbug.ExpectFailure(t, "no load is listed", err)
-}
-
-func TestFileThatLackedItsTableIsClearedByAFollowedPipeOrAnObject(t *testing.T) {
-	t.Parallel()
-	nodes := startCluster(t)
-	for _, isObject := range []bool{false, true} {
-		pipe := &releasingPipe{scriptRunner: &scriptRunner{fixture: newFixture(t, nodes)}}
-		pipe.runLines("write a.csv header 0..10:bill", "load a.csv ! CREATE TABLE", createBillTable)
-		if isObject {
-			require.NoError(t, pipe.loadObjectText(Config{}, pipe.readText(pipe.getPath("a.csv"))))
-		} else {
-			pipe.runLine("pipe --follow header 0..5:bill | 5..10:bill")
-		}
-		knownbug.ExpectFailure(t, "10 records are stored, with the open states [incomplete]", pipe.checkRows(10))
-	}
-}

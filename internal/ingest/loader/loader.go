@@ -75,6 +75,7 @@ type Loader struct {
 	// hasListedFailures is set once the deferred failures of the table are listed.
 	hasListedFailures bool
 	failureMarkMutex  sync.Mutex
+	unlisted          unlistedObjects
 	// reportedOmissions has the messages of reportOmission as its keys.
 	reportedOmissions sync.Map
 	// loadedFiles has an entry for each successful LoadFile.

@@ -62,7 +62,7 @@ type objectLoad struct {
 	originalID string
 }
 
-// LoadObject stores the records of object that are not stored yet. An ObjectError is listed in the catalog, if the table exists.
+// LoadObject stores the records of object that are not stored yet. An ObjectError is listed in the catalog; see DeferObjectFailures for a missing table.
 // After any error, loading the object again completes it.
 func (l *Loader) LoadObject(ctx context.Context, object Object) (Summary, error) {
 	o := &objectLoad{Object: object, keyID: FormatKeyID(object.Bucket, object.Key)}
@@ -257,7 +257,10 @@ func (o *objectLoad) storeContent(ctx context.Context, view inputView) (err erro
 	} else if err == nil && o.stored.State != client.LoadComplete { // An earlier attempt has stored the last chunk.
 		_, err = o.commitChunk(ctx, newEmptyChunk(o.stored), o.getAttributes(client.LoadComplete))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return o.clearLoadsOfText(ctx, view, o.listedLoads)
 }
 
 // storeEmptyObject gives the object a load, so that no later run downloads it again.
@@ -298,7 +301,9 @@ func (o *objectLoad) listFailure(ctx context.Context) (err error) {
 		}
 		listed.Name, listed.LoadAttributes = o.getLoadName(), o.getAttributes(client.LoadIncomplete)
 	}
-	if err := SetAttributes(ctx, o.config.Cluster, o.config.Table, listed, listed.LoadAttributes); !isNotFound(err) && !isConflict(err) {
+	if err := SetAttributes(ctx, o.config.Cluster, o.config.Table, listed, listed.LoadAttributes); isNotFound(err) {
+		return o.addUnlistedObject(ctx, o.Object)
+	} else if !isConflict(err) {
 		return err
 	}
 	return nil

@@ -22,15 +22,17 @@ const byteOrderMark = "\ufeff"
 // ErrCopiedObject means that another key or a file has stored the records of an object.
 var ErrCopiedObject = errors.New("the object has the content")
 
-// identifyContent sets o.contentTag and the condition of the first commit. It fails for a corrupt archive, and for a copy of another load.
+// identifyContent sets o.contentTag, o.listedLoads and the condition of the first commit. It fails for a corrupt archive, and for a copy of another load.
 func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error {
 	textHashes, lineHash, err := o.hashRecords(view)
 	if err != nil {
 		return err
 	}
 	o.contentTag = o.formatObjectContentTag(o.config.Source, lineHash)
+	missingTableTags := o.file.listMissingTableTags(view)
 	if o.stored.Offset > 0 || o.config.OnConflict == LoadAsNew {
-		return nil
+		o.listedLoads, err = o.config.Cluster.FindLoads(ctx, o.config.Table, missingTableTags)
+		return err
 	}
 	var sources, contentTags, digestTags []string
 	for _, source := range o.listSourceSpellings() {
@@ -41,10 +43,12 @@ func (o *objectLoad) identifyContent(ctx context.Context, view inputView) error 
 		}
 	}
 	fileRowTag := o.formatRowTag(fileRowTagPrefix)
-	loads, err := o.config.Cluster.FindLoads(ctx, o.config.Table, slices.Concat(contentTags, digestTags, o.head.listFirstRowTags(), o.listFirstRecordTags(), []string{fileRowTag}))
+	tags := slices.Concat(contentTags, digestTags, o.head.listFirstRowTags(), o.listFirstRecordTags(), []string{fileRowTag}, missingTableTags)
+	loads, err := o.config.Cluster.FindLoads(ctx, o.config.Table, tags)
 	if err != nil {
 		return err
 	}
+	o.listedLoads = slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool { return !hasAnyTag(load, missingTableTags) })
 	for _, tag := range slices.Concat(contentTags, []string{fileRowTag}) {
 		if !hasStoredLoadWithTag(loads, tag) { // An earlier version of this key may have a content tag.
 			o.absentTags = append(o.absentTags, tag)
