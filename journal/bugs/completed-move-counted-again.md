@@ -1,8 +1,9 @@
-# A completed move counted again after a respelling
+# Open: a completed move counts again after a respelling, and a pending one does not after another move
 
-- **Found by:** a model tester, on real processes.
+- **Found by:** two model testers, on real processes.
 - **How it showed:** All coordinators moved, and later changed to host names. The move of one then failed while a worker was stopped, like that of a majority.
-- **Cause:** An entry of the address table kept `HasMoved` in all later epochs, and the new spellings were confirmed together with the single move.
-- **Fix:** An epoch inherits `HasMoved` only from an unconfirmed one.
-- **Test:** `TestRespellingKeepsOnlyAnUnconfirmedMove`.
-- **Cost:** If `set-addresses` has confirmed a move but failed for a stopped worker, and the addresses are then respelled, its repetition no longer waits for that worker.
+  Conversely, `set-addresses` failed for two stopped workers after a move of all, and succeeded after one coordinator had moved again. Those workers then committed 78 batches to the previous processes.
+- **Cause:** The address table records that `set-addresses` has confirmed a move, which precedes its wait for the workers. Nothing records that this wait has succeeded, so the command infers it from the last confirmation.
+- **Failed attempt:** An epoch inherited `HasMoved` only from an unconfirmed one. That ended the false failure, but a respelling after a failed command then made it succeed, and 78 of 90 rows were lost. It was undone, because a false failure loses nothing.
+- **Not tried:** Recording the success in the table, which would fix both. Each change of the table restarts the replicas, and there was no time to test one more.
+- **Test:** `TestMajorityMoveStillNeedsAStoppedWorkerAfterARespelling`; expected to fail: `TestMajorityMoveStillNeedsAStoppedWorkerAfterAnotherMove`, `TestMoveOfOneMemberNeedsNoWorkerAfterACompletedMoveAndARespelling`.

@@ -42,7 +42,7 @@ type addressEntry struct {
 	ExternalAddress string `cbor:"7,keyasint,omitempty"`
 	// Spellings is sorted. It has the earlier values of Address since the last move, which a member calls if it is configured with them.
 	Spellings []string `cbor:"9,keyasint,omitempty"`
-	// HasMoved means that the member has left an address, and not only changed its spelling, since the confirmation of an earlier epoch.
+	// HasMoved means that the member has left an address, and not only changed its spelling.
 	HasMoved bool `cbor:"12,keyasint,omitempty"`
 }
 
@@ -76,9 +76,9 @@ func (e addressEntry) merge(other addressEntry) addressEntry {
 		merged.ConfirmationNumber = max(e.ConfirmationNumber, other.ConfirmationNumber)
 		merged.Spellings = mergeSets(e.Spellings, other.Spellings)
 		merged.MoveNumber = max(e.MoveNumber, other.MoveNumber)
-		merged.HasMoved = e.HasMoved || other.HasMoved
 	}
 	merged.Aliases = mergeSets(e.Aliases, other.Aliases)
+	merged.HasMoved = e.HasMoved || other.HasMoved
 	return merged
 }
 
@@ -106,8 +106,7 @@ func (t addressTable) findEntry(name string) addressEntry {
 
 // planEpoch returns an entry that supersedes that of the named member, whose process has address for itself.
 func (t addressTable) planEpoch(name, address string) addressEntry {
-	previous := t.findEntry(name)
-	next := addressEntry{Name: name, Epoch: previous.Epoch + 1, Address: address, HasMoved: previous.HasMoved && previous.ConfirmationNumber == 0}
+	next := addressEntry{Name: name, Epoch: t.findEntry(name).Epoch + 1, Address: address}
 	if next.Epoch > 1 {
 		for _, entry := range t.Entries {
 			next.MoveNumber = max(next.MoveNumber, entry.MoveNumber+1)
@@ -124,7 +123,7 @@ func (t addressTable) planMove(r report, calledAddress string) addressEntry {
 		moved.ExternalAddress = calledAddress
 	}
 	isLeft := func(address string) bool { return !moved.isCurrentAddress(address) }
-	moved.HasMoved = moved.HasMoved || previous.Epoch > 0 && slices.ContainsFunc(previous.listCurrentAddresses(), isLeft)
+	moved.HasMoved = previous.Epoch > 0 && slices.ContainsFunc(previous.listCurrentAddresses(), isLeft)
 	return moved
 }
 

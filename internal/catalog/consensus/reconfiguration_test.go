@@ -255,15 +255,6 @@ func TestOnlyMovesWithoutAConfirmationInBetweenCountAsAMajority(t *testing.T) {
 	})
 }
 
-func TestRespellingKeepsOnlyAnUnconfirmedMove(t *testing.T) {
-	for _, confirmationNumber := range []uint64{0, 1} {
-		moved := addressEntry{Name: "c0", Epoch: 2, Address: "b", HasMoved: true, ConfirmationNumber: confirmationNumber}
-		table := addressTable{Entries: []addressEntry{moved}}
-		table = table.mergeEntries(table.planRespelling("c0", "b.test"), moved)
-		require.Equal(t, confirmationNumber == 0, table.findEntry("c0").HasMoved, "confirmation number %d", confirmationNumber)
-	}
-}
-
 func TestColdCopyStartsWithAFormerAddressOfItsOriginal(t *testing.T) {
 	runMovingCluster(t, 3, 1, func(c *movingCluster) {
 		c.crash(c.members[2])

@@ -31,14 +31,20 @@ type workerRefusal struct {
 
 // recordWorkerRefusal does nothing unless the roster has the name of peer.
 func (s *Service) recordWorkerRefusal(peer rpc.Peer) {
+	refusal := workerRefusal{name: peer.Name}
 	// View fails only if this coordinator has stopped already.
 	_ = s.node.View(func(kv.Reader) {
 		workers := s.GetRoster().Workers
 		id := slices.IndexFunc(workers, func(worker snapshot.Worker) bool { return worker.Peer.Name == peer.Name })
 		if id >= 0 {
-			s.refusedWorkers.addRefusal(s.machine.ListWorkerHealth()[id].Incarnation, workerRefusal{name: peer.Name, hasRegisteredAddress: workers[id].Peer == peer})
+			refusal.hasRegisteredAddress = workers[id].Peer == peer
+			s.refusedWorkers.addRefusal(s.machine.ListWorkerHealth()[id].Incarnation, refusal)
 		}
 	})
+	if refusal.hasRegisteredAddress {
+		s.logger.Error("no batch is committed, because a worker has seen commits that these coordinators lack; "+
+			"if they are the current ones, delete the file \"position\" in its data directory and start it", "worker", peer.Name)
+	}
 }
 
 func (r *refusedWorkers) addRefusal(incarnation catalog.Incarnation, refusal workerRefusal) {

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -159,6 +160,26 @@ func TestCopyThatHasRefusedAWorkerAdmitsNoOtherAfterItsRestart(t *testing.T) {
 	})
 }
 
+func TestWorkerThatHasMissedARollbackDoesNotStopTheOthers(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		fs, state := c.current.fs.Clone(), c.current.state.Clone()
+		require.True(c.t, c.createTable())
+		c.stopWorker()
+		c.stopMachine(c.current)
+		c.current.fs, c.current.state, c.acknowledged = fs, state, nil
+		c.restartWithOwnAddress(c.current, c.current.address+".private")
+		other, err := c.startNamedWorker("w1", vfstest.NewMemory(), c.current.address)
+		require.NoError(c.t, err)
+		defer other.Close()
+		require.True(c.t, c.acceptsCommits(other))
+		c.requireRefusal(c.current)
+		if !c.acceptsCommits(other) {
+			err = errors.New("the leader commits no batch")
+		}
+		knownbug.ExpectFailure(c.t, "commits no batch", err)
+	})
+}
+
 func TestWorkerOfAColdCopyWithAWrongJoinDoesNotStopTheOriginal(t *testing.T) {
 	for name, test := range map[string]struct {
 		strayAddress string
@@ -192,6 +213,8 @@ func TestWorkerOfAColdCopyWithAWrongJoinDoesNotStopTheOriginal(t *testing.T) {
 type memberCluster struct {
 	*forkedCluster
 	members []*coordinatorMachine
+	// addressSuffix selects the spelling of listMembers.
+	addressSuffix string
 }
 
 func runMemberCluster(t *testing.T, test func(*memberCluster)) {
@@ -224,7 +247,7 @@ func (c *memberCluster) copyMembers() (copies []*coordinatorMachine) {
 
 func (c *memberCluster) listMembers() (peers []rpc.Peer) {
 	for index, machine := range c.members {
-		peers = append(peers, rpc.Peer{Name: fmt.Sprint("c", index), Address: machine.address})
+		peers = append(peers, rpc.Peer{Name: fmt.Sprint("c", index), Address: machine.address + c.addressSuffix})
 	}
 	return peers
 }
