@@ -38,6 +38,21 @@ with 24 workers and the new seed 931.
 
 The load rate and the p99 of acknowledgements did not differ. The median fell by 3 to 13%. The p99 varies more between runs than between the builds, so a cost of 10% there would not show.
 
+### After the last fix
+
+`dd162d72` and `55e341ee` ran alternately, five times each, on an otherwise idle machine, with the new seed 4417 and `--count 2000`. All answers were right.
+
+| | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Query p50, ms | 15.5, 14.7, 14.4, 13.9, 15.0 | 14.9, 13.3, 13.9, 12.8, 13.9 |
+| Query p99, ms | 79.7, 66.8, 67.5, 62.7, 70.4 | 76.3, 67.3, 70.1, 60.2, 73.9 |
+| Slowest query, ms | 244, 195, 157, 148, 187 | 286, 145, 253, 250, 165 |
+| Acknowledgement p50, ms | 4.3, 4.1, 4.1, 3.9, 4.3 | 4.6, 4.1, 4.2, 3.8, 4.4 |
+| Acknowledgement p99, ms | 18.9, 17.4, 17.3, 16.5, 17.8 | 19.9, 16.9, 18.3, 16.9, 19.4 |
+
+The median is 3 to 10% lower in each pair. The p99 of queries does not differ beyond the noise; that of acknowledgements is up to 9% higher in four of five pairs.
+The slowest top-100 by bytes takes 7 rounds instead of 3 in every run; its cause was not examined.
+
 ## Other paths
 
 These are from the bugs' own files, and were mostly measured on a loaded machine, some in one run.
@@ -52,4 +67,5 @@ These are from the bugs' own files, and were mostly measured on a loaded machine
 | Files of 20 shards with equal times | 2.4 to 3.1 s instead of 2.0 to 2.4; 15 s if all their integers are equal too |
 | A grouping by the quotient of a numeric and a constant | About twice the time |
 | A prorated sum through a join, for 8,000 customers and time buckets | About twice the time in 5 of 8 forms, at worst 3.5 s instead of 1.4; probably the added `min` and `max` |
+| A regular expression of 1,500 words with 256 MiB and 16 threads | 1.2 to 4 times as long. Of eight at once with 8 threads, two got 429 |
 | A purge of 900,000 record IDs | 28 MB of catalog. A backup right after it waits about 10 s per million IDs |
