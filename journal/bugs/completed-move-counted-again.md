@@ -7,3 +7,4 @@
 - **Failed attempt:** An epoch inherited `HasMoved` only from an unconfirmed one. That ended the false failure, but a respelling after a failed command then made it succeed, and 78 of 90 rows were lost. It was undone, because a false failure loses nothing.
 - **Not tried:** Recording the success in the table, which would fix both. Each change of the table restarts the replicas, and there was no time to test one more.
 - **Test:** `TestMajorityMoveStillNeedsAStoppedWorkerAfterARespelling`; expected to fail: `TestMajorityMoveStillNeedsAStoppedWorkerAfterAnotherMove`, `TestMoveOfOneMemberNeedsNoWorkerAfterACompletedMoveAndARespelling`.
+- **Cost:** The false failure, which the undone attempt had removed.

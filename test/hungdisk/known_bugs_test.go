@@ -34,6 +34,7 @@ func TestStatementInAHungReadOfTheCatalogEndsAtItsTimeout(t *testing.T) {
 			}
 			fault.resumeCalls()
 		}
+		require.False(c.t, fault.getHangTime().IsZero(), "no read has hung")
 		knownbug.ExpectFailure(c.t, "is still running", err)
 	})
 }

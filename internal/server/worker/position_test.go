@@ -180,6 +180,16 @@ func TestWorkerThatHasMissedARollbackDoesNotStopTheOthers(t *testing.T) {
 	})
 }
 
+func TestCoordinatorOfAColdCopyAnswersBeforeItsWorkersStart(t *testing.T) {
+	runForkedCluster(t, 1, func(c *forkedCluster) {
+		copied := c.copyMachine(c.current)
+		require.True(c.t, c.createTable())
+		c.startMachine(copied)
+		time.Sleep(time.Minute)
+		knownbug.ExpectFailure(c.t, "start the copy's workers", copied.service.CheckWorkerContact())
+	})
+}
+
 func TestWorkerOfAColdCopyWithAWrongJoinDoesNotStopTheOriginal(t *testing.T) {
 	for name, test := range map[string]struct {
 		strayAddress string
